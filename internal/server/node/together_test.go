@@ -25,10 +25,13 @@ func TestTicketsAskedTogetherGetTheAnswersOfThoseAskedAlone(t *testing.T) {
 	service := c.service(0)
 	ask := func(ctx context.Context, n int, participant string) (v *verdict.Verdict, err error) {
 		// All the nodes of this process share one queue, so the tests beside this one can fill it.
-		within(patience, func() bool {
+		hadATurn := within(patience, func() bool {
 			v, err = service.Verdict(ctx, s.room, participant, s.span.Widen(int64(-500*n), 0), query.Options{})
 			return !apierr.Is(err, apierr.Overloaded) || ctx.Err() != nil
 		})
+		if !hadATurn {
+			t.Errorf("the ticket on %s got no turn in %v", participant, patience)
+		}
 		return v, err
 	}
 	var alone []*verdict.Verdict
