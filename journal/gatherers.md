@@ -42,6 +42,13 @@ In a live cluster of 30,000 the first right verdict took 2.3 s at the median, wi
 I spent a round on false incidents that no change moved. The replay's watermarks had passed everything, so it judged each incident as final and never ran the code for recent seconds. It also took a planted provider's incident for a false one.
 The earlier figure of one incident in 200 was thus partly the test's.
 
+## Backlogs, and rooms out of reach
+
+An overloaded cluster of three machines, one of them lost, blamed a sender's uplink for a relay's fault in 2 of 8,334 tickets. Holding back rooms or sessions of the wide mix by up to 50 s gave no such error in 10,136 tickets on relays.
+Hiding the other rooms gave over 50, as the rules took rooms that were out of reach for none. They now withhold any blame on a link or a relay that needed those rooms, which left no error. That is the likely cause, but the real run kept no replay.
+Stopping a third of the sessions also let a few hit viewers convict their relay. That now takes the reports of over half of its viewers.
+
 ## What is left
 
 A stutter of a few tenths of a second counts only if witnesses share it. In its first seconds it can still be called no episode.
+With a third of the sessions stopped, 7 of 15,080 verdicts also called a sender's fault no episode, and 2 of 389 incidents blamed a sender for a drained relay.

@@ -75,9 +75,13 @@ func (d *Service) othersOf(ctx context.Context, h *hearing) *others {
 }
 
 func (o *others) Ask(questions ...relayvote.Question) ([]relayvote.Finding, error) {
-	return consult(o, questions, relayvote.Judge, func(q relayvote.Question) relayvote.Want {
+	findings, err := consult(o, questions, relayvote.Judge, func(q relayvote.Question) relayvote.Want {
 		return relayvote.Want{Relay: q.Relay, Seconds: q.Reads(o.reads)}
 	})
+	for i := range findings {
+		findings[i].OutOfReach = o.gap != nil
+	}
+	return findings, err
 }
 
 func (o *others) Compare(questions ...relayvote.Question) ([]relayvote.Control, error) {

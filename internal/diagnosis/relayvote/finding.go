@@ -75,6 +75,8 @@ type Finding struct {
 	// Witnesses has one for each of the Rooms, sorted by session. Sum is their hash.
 	Witnesses []verdict.Witness
 	Sum       verdict.WitnessSum
+	// OutOfReach says that some rooms could not be read, which only a provisional verdict puts up with.
+	OutOfReach bool
 	// IfSpared is the finding if all who may still be gathering reports were fine. It is nil if there are none.
 	IfSpared *Finding
 }

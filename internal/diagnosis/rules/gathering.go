@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/window"
@@ -60,6 +61,28 @@ func roomsUnheard(f *facts) bool {
 	}
 	rooms := f.otherRoomsOn(f.Link.Relay)
 	return rooms != nil && rooms.IfSpared != nil && 2*rooms.Rooms < rooms.IfSpared.Rooms && !otherRoomsClearViewersRelay(f)
+}
+
+// roomsOutOfReach: a relay on the way may have other rooms that were needed and could not be read. They must not pass for none.
+func roomsOutOfReach(f *facts) bool {
+	return slices.ContainsFunc([]string{f.Link.Relay, f.sender.Relay}, func(relay string) bool {
+		rooms := f.further.rooms[f.subject(relay)]
+		return rooms != nil && rooms.OutOfReach && rooms.Standing == relayvote.Undecided
+	})
+}
+
+var ruleRoomsUnheard = rule{
+	name:     rulePeersMissing.name,
+	sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media}, and the other rooms on that relay have not been heard yet.",
+	missing:  "the reports of the other rooms on the same relay",
+}
+
+// mostOfRelayUnheard: a few of a sender's viewers are all that accuses their relay, and most of the others on it are behind with their reports.
+func mostOfRelayUnheard(f *facts) bool {
+	if f.Viewer != nil || f.found.rule != ruleRelay || f.onRelay().hit >= crowd {
+		return false
+	}
+	return f.viewersBefore(f.Link.Relay).Here >= 2*f.reporting(on(f.Link.Relay))
 }
 
 var sparedUnheard = table{{nil, []row{

@@ -73,7 +73,8 @@ var nearRelaySuspect = suspect{part: rival, marks: []mark{
 	{"rooms-in-step", ruleContested, ownLink, seen(nearRelaysRoomsWereInStep)},
 	{"relay-failed-many-rooms", ruleContested, ownLink, seen(nearRelayFailedManyRooms)},
 	{"rooms-suffered-alike", ruleContested, ownLink, seen(nearRelaysRoomsSufferedAlike)},
-	{"rooms-yet-to-report", ruleContested, ownLink, hidden(anyOf(nearRelaysRoomsMayYetConvict, roomsUnheard))},
+	{"rooms-yet-to-report", ruleContested, ownLink, hidden(nearRelaysRoomsMayYetConvict)},
+	{"rooms-unheard", ruleRoomsUnheard, ownLink | localRelay, hidden(anyOf(roomsUnheard, roomsOutOfReach))},
 }}
 
 // The sender's relay takes the stream from all who are behind it, and delays or cuts off the others on it.
@@ -141,6 +142,7 @@ var downlinkSuspect = suspect{part: viewersDownlink, marks: []mark{
 
 	// Many viewers can share one provider. Nobody gets a stream whole that never left its sender.
 	{"some-got-it-whole", ruleEchoed, senderSide, seen(restsOnAudience, anyOf(severalGotItWhole, troubleWasWidespread))},
+	{"most-yet-to-report", ruleSparedGathering, localRelay, hidden(mostOfRelayUnheard)},
 	{"spared-yet-to-report", ruleSparedUnheard, senderSide, hidden(restsOnAudience, sparedMayBeAwaited)},
 
 	// A few who are hit together may share a line, or be one person.

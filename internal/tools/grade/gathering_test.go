@@ -220,16 +220,20 @@ func TestTheHealthyReportsThatACrashLosesBlameNobodyInnocent(t *testing.T) {
 	})
 }
 
-// compareOnce is compare on one seed of one kind, so many ms into its event.
-func compareOnce(t *testing.T, kind string, seed uint64, after int64) {
-	t.Parallel()
+func twoPacesOf(t *testing.T, kind string, seed uint64) *twoPaces {
 	kinds, err := scenario.Select(kind)
 	if err != nil {
 		t.Fatal(err)
 	}
 	room := kinds[0].Build(seed, scenario.Options{})
-	p := twoPaces{t: t, room: room, prompt: newGathering(room, 1), gathered: newGathering(room, gatheringPace), counts: new(paceCounts)}
-	if err := p.compare(room.Event + after); err != nil {
+	return &twoPaces{t: t, room: room, prompt: newGathering(room, 1), gathered: newGathering(room, gatheringPace), counts: new(paceCounts)}
+}
+
+// compareOnce is compare on one seed of one kind, so many ms into its event.
+func compareOnce(t *testing.T, kind string, seed uint64, after int64) {
+	t.Parallel()
+	p := twoPacesOf(t, kind, seed)
+	if err := p.compare(p.room.Event + after); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -247,4 +251,18 @@ func TestASenderWhoIsCutOffWithGatheredReportsConvictsNoRelay(t *testing.T) {
 
 func TestASlowPictureIsNotCalledHealthyWhileItsSenderGathers(t *testing.T) {
 	compareOnce(t, "even-encoder", 4, 3000)
+}
+
+func TestAFewHitViewersConvictNoRelayWhileTheOthersAreBehind(t *testing.T) {
+	t.Parallel()
+	p := twoPacesOf(t, "provider", 1)
+	p.gathered.crash = func(person *world.Person) int64 {
+		if key := person.Key.Named("backlog"); key.Chance(333) {
+			return p.room.Event - key.Named("since").Between(0, 25_000)
+		}
+		return math.MaxInt64
+	}
+	if err := p.compare(p.room.Event + 25_000); err != nil {
+		t.Fatal(err)
+	}
 }
