@@ -1,0 +1,87 @@
+package freezeframe
+
+import kotlin.math.abs
+
+/** How far the wall clock may move against the steady one between two readings. Slewing moves it 1 ms a second. */
+private const val STEP_TOLERANCE_MS = 100
+
+/** The longest usual intervals. A longer one means a hang, or a process that the system has frozen. */
+internal const val LONGEST_HIDDEN_MS = 90_000
+internal const val LONGEST_VISIBLE_MS = 10_000
+
+/** How fast an exchange loses its worth. The server assumes the same. */
+private const val DRIFT = 200e-6
+
+/** Exchanges are made at each report until there are enough to choose from, and then seldom. */
+private const val MAX_EXCHANGES = 4
+private const val EAGER_GAP_MS = 500
+private const val CALM_GAP_MS = 30_000
+
+/** A slow link has several questions under way. */
+private const val OPEN_QUESTIONS = 16
+private const val MAX_TIME = 1L shl 46
+
+/** The two clocks, in ms. */
+internal open class Clock {
+    open val wall get() = System.currentTimeMillis()
+    open val steady get() = System.nanoTime() / 1_000_000
+}
+
+/** An [overlong] interval is so long that the device may have slept in it. Its [end] is on the steady clock. */
+internal class Interval(val t: Long, val dur: Long, val clock: List<Exchange>, val overlong: Boolean, val end: Long)
+
+/** Stamps reports with their time, and with the best exchanges made on the same clock. */
+internal class Timekeeper(private val clock: Clock = Clock()) {
+    private var wall = clock.wall
+    private var steady = clock.steady
+    private var lastEnd = steady
+    private var lastAsked = steady - CALM_GAP_MS
+    private var questions = emptyList<Long>()
+    private var exchanges = emptyList<Exchange>()
+
+    /** Whether there are enough exchanges that the next can wait. */
+    val settled get() = exchanges.size >= MAX_EXCHANGES
+
+    /** The present interval, if it were to end now. */
+    fun soFar(hidden: Boolean): Interval {
+        read()
+        val dur = steady - lastEnd
+        val overlong = dur > if (hidden) LONGEST_HIDDEN_MS else LONGEST_VISIBLE_MS
+        if (overlong) forget()
+        return Interval(wall, dur, exchanges, overlong, steady)
+    }
+
+    fun beginAfter(interval: Interval) {
+        lastEnd = interval.end
+    }
+
+    /** Opens an exchange if one is due, and returns its number for [answer]. */
+    fun ask(): Long? {
+        read()
+        if (steady - lastAsked < if (settled) CALM_GAP_MS else EAGER_GAP_MS) return null
+        lastAsked = steady
+        questions = (questions + wall).takeLast(OPEN_QUESTIONS)
+        return wall
+    }
+
+    /** Closes an exchange, and keeps it if it is among the tightest. */
+    fun answer(sent: Long, server: Long) {
+        read()
+        if (sent !in questions || wall < sent || server !in 1..<MAX_TIME) return
+        val all = exchanges + Exchange(sent, server, wall)
+        exchanges = all.sortedBy { it.received - it.sent + 2 * DRIFT * (wall - it.sent) }.take(MAX_EXCHANGES)
+    }
+
+    /** A step moves only the wall clock. So does a phone's deep sleep, for which the steady clock stops. */
+    private fun read() {
+        val offset = wall - steady
+        wall = clock.wall
+        steady = clock.steady
+        if (abs(wall - steady - offset) > STEP_TOLERANCE_MS) forget()
+    }
+
+    private fun forget() {
+        exchanges = emptyList()
+        questions = emptyList()
+    }
+}

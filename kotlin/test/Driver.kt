@@ -1,0 +1,51 @@
+package freezeframe
+
+import java.io.File
+import java.security.KeyStore
+import java.security.cert.CertificateFactory
+import java.util.concurrent.atomic.AtomicLong
+import javax.net.ssl.SSLContext
+import javax.net.ssl.SSLSocketFactory
+import javax.net.ssl.TrustManagerFactory
+
+/** The conformance kit's driver: see docs/porting.md. This client's own tests also set CA_FILE and UNSENT_DIR. */
+fun main(args: Array<String>) = if (args[0] == "sample") sample() else deliver(args[1].toInt(), args[2], args.drop(3))
+
+private fun sample() {
+    val outbox = Outbox(Int.MAX_VALUE)
+    val player = Player(outbox)
+    generateSequence(::readlnOrNull).forEach { player.play(parseJson(it), Clock().wall) }
+    outbox.reports.forEach { println(bytes { report(it, null) }.toHexString()) }
+}
+
+private fun deliver(maxBytes: Int, token: String, urls: List<String>) {
+    val options = Options(
+        urls = urls,
+        token = token,
+        renewToken = { "renewed" },
+        directory = System.getenv("UNSENT_DIR")?.let(::File),
+        maxBytes = maxBytes,
+        tls = System.getenv("CA_FILE")?.let(::trusting),
+        onDrop = { println("dropped ${it.first} ${it.last}") },
+        onError = { println(if (it.fatal) "fatal ${it.code}" else "problem ${it.code} ${it.message}") },
+    )
+    val session = Session(options)
+    val freezes = AtomicLong()
+    val readings = AtomicLong()
+    val peer = session.attach { answer ->
+        val totals = mapOf("mid" to "0", "packetsReceived" to 200 * readings.incrementAndGet(), "totalFreezesDuration" to freezes.get())
+        answer(listOf(Stat("in", "inbound-rtp", totals)))
+    }
+    peer.receives("0", ReceivedLabel("cam", "u-1", Kind.VIDEO))
+    for (command in generateSequence(::readlnOrNull)) {
+        if (command == "freeze") freezes.incrementAndGet() else session.setBackground(command == "hide")
+    }
+    with(session.close(60_000).get()) { println("closed $made $saved $dropped") }
+}
+
+private fun trusting(file: String): SSLSocketFactory {
+    val store = KeyStore.getInstance("PKCS12").apply { load(null) }
+    store.setCertificateEntry("ca", File(file).inputStream().use(CertificateFactory.getInstance("X.509")::generateCertificate))
+    val trust = TrustManagerFactory.getInstance("PKIX").apply { init(store) }
+    return SSLContext.getInstance("TLS").apply { init(null, trust.trustManagers, null) }.socketFactory
+}
