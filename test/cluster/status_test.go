@@ -94,3 +94,15 @@ func TestReportsBehindTheWatermarkReviseTheVerdict(t *testing.T) {
 		return nil
 	})
 }
+
+// Any one request may be repeated unseen, so it sends one more report each time until one is not.
+func TestAnAnswerTellsNewReportsFromDuplicates(t *testing.T) {
+	r := start(t, launch.Config{Nodes: 1}).openRoom("7731", 2)
+	r.send(anna, 0, 1)
+	for known := 1; known < roomSeconds; known++ {
+		if ack := r.send(anna, 0, known+1); ack.Saved == 1 && ack.Duplicate == known {
+			return
+		}
+	}
+	t.Error("no answer has counted its one new report as saved")
+}

@@ -166,7 +166,8 @@ func (l *loop) wake(s *session) {
 	next := l.ms + lookEvery
 	for s.box.Open() && s.box.Len() < outbox.Window && s.nextDue != never {
 		if s.nextDue > l.ms {
-			next = max(min(next, s.nextDue), l.nextTurn(s, s.nextDue))
+			s.putOffUntil = l.nextTurn(s, s.nextDue)
+			next = max(min(next, s.nextDue), s.putOffUntil)
 			break
 		}
 		l.makeReport(s)
