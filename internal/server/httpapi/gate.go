@@ -58,8 +58,9 @@ const (
 	queuesInAll = 4
 	// leastTurns are never lost. They keep a node at work while one request is in the network.
 	leastTurns = 4
-	// slowWork loses a turn, well before any is refused, and quickWork wins one back.
-	quickWork, slowWork = 400 * time.Millisecond, 800 * time.Millisecond
+	// slowWork loses a turn, well before any is refused, and quickWork wins one back. Tickets on a busy cluster of many
+	// nodes take half a second however few they are, so that must count as quick.
+	quickWork, slowWork = 550 * time.Millisecond, 800 * time.Millisecond
 	// mostWaiting is a storm of 100,000 a minute for the 3 s of an election between regions, and as many again for other rooms.
 	mostWaiting = 10_000
 )

@@ -81,3 +81,31 @@ func TestGatewaysTogetherLetInWhatTheNodesCanDo(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeCarriesItsThirdOfAStormAtHalfASecondATicketAlsoAfterAnOverload(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const perSecond, overloaded, settling, measured = 470, 2, 8, 2
+		g := newGate("tickets", admission{turns: ticketTurns(8), queue: 1024, shortQueue: 256, adapts: true, wait: 1300 * time.Millisecond})
+		var refused atomic.Int64
+		var storm sync.WaitGroup
+		for i := range (settling + measured) * perSecond {
+			storm.Go(func() {
+				err := g.pass(t.Context(), "keynote", func() error {
+					time.Sleep(500 * time.Millisecond)
+					if i < overloaded*perSecond {
+						return apierr.New(apierr.Overloaded, "too much to do")
+					}
+					return nil
+				})
+				if err != nil && i >= settling*perSecond {
+					refused.Add(1)
+				}
+			})
+			time.Sleep(time.Second / perSecond)
+		}
+		storm.Wait()
+		if refused.Load() > 0 {
+			t.Errorf("%d s after the overload, %d tickets were still refused", settling-overloaded, refused.Load())
+		}
+	})
+}
