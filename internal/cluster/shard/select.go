@@ -11,7 +11,7 @@ import (
 	"example.com/freezeframe/internal/lib/apierr"
 )
 
-var errEveryone = apierr.New(apierr.TooLarge, "this room's id has had over two million sessions, which are too many to list; search for a person, or export the room")
+var errEveryone = apierr.New(apierr.TooLarge, "this room's id has had too many sessions to list; search for a person, or export the room")
 
 // LanesFor picks, of a room's lanes on this shard from a number on, those that a question must be put to. The absent ones
 // are among them. It answers for the others itself. The room must have Runs, and the caller must not change the numbers.

@@ -80,7 +80,7 @@ func (r *Room) Shards(from int) (shards []uint32) {
 	return slices.Compact(shards)
 }
 
-// vastFrom lanes of the default size hold two million sessions.
+// vastFrom lanes of the default size hold four million sessions.
 const vastFrom = 256
 
 // Vast reports whether the room has too many lanes for one question to read them all.
