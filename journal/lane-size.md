@@ -1,5 +1,7 @@
 # Lane size
 
+The default is now 16,384: see [storm-on-a-million.md](storm-on-a-million.md#lanes-of-16384).
+
 ## The problem
 
 A large room is cut into lanes on different shards. Small lanes spread a keynote's load and answer side by side. But every lane pays for each of the room's
