@@ -187,36 +187,6 @@ func (r *Run) Fill(row *Row, i, columns int) {
 	}
 }
 
-// Narrow does what the function Narrow does, for the rows from first up to end. Each next row goes rowBytes further in narrow,
-// and one further in wide.
-func (r *Run) Narrow(first, end int, narrow []byte, rowBytes int, wide []int64, stride int) (whole bool) {
-	whole = true
-	for column, n := range r.least {
-		if v := uint64(n >> tagBits); v <= MaxNarrow && n.Whole() {
-			narrow[column] = byte(v)
-			continue
-		}
-		narrow[column], whole = Wide, whole && n.Whole()
-		for i := range end - first {
-			wide[column*stride+i] = int64(n)
-		}
-	}
-	for i := 1; i < end-first; i++ {
-		copy(narrow[i*rowBytes:], narrow[:len(r.least)])
-	}
-	for _, c := range r.varying {
-		for i := range end - first {
-			n := r.value(c, first+i)
-			if v := n >> tagBits; v <= MaxNarrow {
-				narrow[i*rowBytes+int(c.column)] = byte(v)
-			} else {
-				narrow[i*rowBytes+int(c.column)], wide[int(c.column)*stride+i] = Wide, int64(n)
-			}
-		}
-	}
-	return whole
-}
-
 // Passing returns the rows of a run that Passes would pass. The run must have the columns of the sieve's layout.
 func (s Sieve) Passing(r *Run) RowSet {
 	if len(s) == 0 {

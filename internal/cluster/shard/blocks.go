@@ -1,28 +1,77 @@
 package shard
 
 import (
+	"errors"
 	"slices"
 
 	"example.com/freezeframe/internal/lane"
+	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lib/background"
+	"example.com/freezeframe/internal/storage/column"
 	"example.com/freezeframe/internal/storage/history"
+	"example.com/freezeframe/report"
 )
 
 // blockCoder keeps its buffers from one lane to the next.
 type blockCoder struct {
 	records []history.Record
-	windows []byte
-	block   []byte
+	// runs are the projections of one session's runs.
+	runs    []*report.Run
+	summary []byte
+	block   history.Coded
 	job     *background.Job
 }
 
 // code returns a stretch's block, which is valid until the next call.
 func (c *blockCoder) code(stretch *lane.Stretch) (_ history.Coded, err error) {
-	if c.windows, err = appendSummary(c.windows[:0], stretch); err != nil {
+	c.summary = c.summary[:0]
+	if stretch.IsGallery() {
+		err = c.codeGallery(stretch)
+	} else {
+		err = c.codeOther(stretch)
+	}
+	if err != nil {
 		return nil, err
 	}
+	c.block = c.block.WithSummary(c.summary)
+	return c.block, nil
+}
+
+func (c *blockCoder) codeOther(stretch *lane.Stretch) (err error) {
+	if stretch.WorthStoring() {
+		if c.summary, err = stretch.Windows().AppendBinary(c.summary); err != nil {
+			return err
+		}
+	}
+	return c.codeRows(stretch, func(uint32, []lane.Saved) error { return nil })
+}
+
+// codeGallery codes each sender's projection right after its rows, while its runs are decoded.
+func (c *blockCoder) codeGallery(stretch *lane.Stretch) error {
+	stretch.Windows() // first, so that the rows find the layouts parsed
+	var projector account.Projector
+	projections := column.NewWriter()
+	defer projections.Close()
+	err := c.codeRows(stretch, func(slot uint32, series []lane.Saved) error {
+		if !slices.ContainsFunc(series, func(s lane.Saved) bool { return lane.InGallery(s.Layout) }) {
+			return nil
+		}
+		c.project(&projector, series)
+		return projections.Add(column.Series{Slot: slot, Records: c.records})
+	})
+	if err != nil {
+		return err
+	}
+	c.summary, err = appendGallerySummary(c.summary, stretch, projections)
+	return err
+}
+
+// codeRows makes c.block, without a summary. It calls coded after each session, whose records are then in c.records.
+func (c *blockCoder) codeRows(stretch *lane.Stretch, coded func(slot uint32, series []lane.Saved) error) (err error) {
+	var failed error
 	c.block, err = history.Code(c.block[:0], func(yield func(history.Series) bool) {
 		for slot, series := range stretch.PackedSessions() {
+			c.job.Yield()
 			c.records = slices.Grow(c.records[:0], len(series))[:len(series)]
 			for i := range series {
 				from, to := &series[i], &c.records[i]
@@ -32,8 +81,34 @@ func (c *blockCoder) code(stretch *lane.Stretch) (_ history.Coded, err error) {
 			if !yield(history.Series{Slot: slot, Records: c.records}) {
 				return
 			}
-			c.job.Yield()
+			failed = coded(slot, series)
+			if failed != nil {
+				return
+			}
 		}
-	}, c.windows)
-	return c.block, err
+	}, nil)
+	return errors.Join(err, failed)
+}
+
+// project turns c.records into their projections. The plain rows of a run all keep the same columns, so they stay packed.
+func (c *blockCoder) project(projector *account.Projector, series []lane.Saved) {
+	var whole *report.Run
+	var layout *report.Layout
+	used := 0
+	for i := range series {
+		from, to := &series[i], &c.records[i]
+		if from.Run == nil || !from.Plain() {
+			row := from.Projected(projector)
+			to.Layout, to.Row, to.Run = row.Layout, row.Bytes, nil
+			continue
+		}
+		if from.Run != whole {
+			if used == len(c.runs) {
+				c.runs = append(c.runs, new(report.Run))
+			}
+			whole, layout = from.Run, projector.PlainRun(c.runs[used], from.Layout, from.Run)
+			used++
+		}
+		to.Layout, to.Run = layout, c.runs[used-1]
+	}
 }

@@ -3,13 +3,11 @@ package shard
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
 	"example.com/freezeframe/internal/lane"
-	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/internal/storage/column"
 	"example.com/freezeframe/internal/storage/history"
@@ -39,18 +37,10 @@ var (
 	})
 )
 
-// appendSummary appends what is stored beside a stretch's reports, if anything.
-func appendSummary(dst []byte, stretch *lane.Stretch) (_ []byte, err error) {
-	switch gallery := stretch.IsGallery(); {
-	case !gallery && stretch.WorthStoring():
-		return stretch.Windows().AppendBinary(dst)
-	case !gallery:
-		return dst, nil
-	}
+// appendGallerySummary appends what is stored beside a gallery's reports.
+func appendGallerySummary(dst []byte, stretch *lane.Stretch, projections column.Writer) (_ []byte, err error) {
 	start := len(dst)
-	if dst, err = column.Append(append(dst, withProjections, 0, 0, 0, 0), projectionsOf(stretch)); err != nil {
-		return nil, err
-	}
+	dst = projections.Finish(append(dst, withProjections, 0, 0, 0, 0))
 	middle := len(dst)
 	binary.LittleEndian.PutUint32(dst[start+1:], uint32(middle-start-projectionsHead))
 	if dst, err = stretch.Windows().AppendBinary(dst); err != nil {
@@ -61,28 +51,6 @@ func appendSummary(dst []byte, stretch *lane.Stretch) (_ []byte, err error) {
 		dst = append(dst[:middle], packer().EncodeAll(dst[middle:], nil)...)
 	}
 	return dst, nil
-}
-
-// projectionsOf yields all reports of each session that is a gallery's sender in any of them.
-func projectionsOf(stretch *lane.Stretch) func(func(column.Series) bool) {
-	return func(yield func(column.Series) bool) {
-		var projector account.Projector
-		var records []column.Record
-		for slot, series := range stretch.PackedSessions() {
-			if !slices.ContainsFunc(series, func(s lane.Saved) bool { return lane.InGallery(s.Layout) }) {
-				continue
-			}
-			records = records[:0]
-			for i := range series {
-				s := &series[i]
-				row := s.Projected(&projector)
-				records = append(records, column.Record{Layout: row.Layout, Row: row.Bytes, Late: s.Late, Loose: s.Loose, At: s.At})
-			}
-			if !yield(column.Series{Slot: slot, Records: records}) {
-				return
-			}
-		}
-	}
 }
 
 // section is a run of another source's bytes.

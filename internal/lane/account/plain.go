@@ -59,3 +59,15 @@ func (p *Projector) OfRun(layout *report.Layout, run *report.Run, i int, plain b
 	}
 	return p.Decoded(p.plain.to.layout, &p.out)
 }
+
+// PlainRun makes a projection of a run, which is right for those of its rows that are as Plain demands, and returns their layout.
+func (p *Projector) PlainRun(projection *report.Run, layout *report.Layout, run *report.Run) *report.Layout {
+	if len(layout.Shape.Received) <= ProjectedOver {
+		p.out.Set(&layout.Shape) // a shape's numbers are their own places in a row
+		projection.Select(run, p.out.Values)
+		return layout
+	}
+	p.preparePlain(layout)
+	projection.Select(run, p.plain.to.columns)
+	return p.plain.to.layout
+}

@@ -15,23 +15,23 @@ const (
 	highs    = ones << 7
 )
 
-// narrow is a column with a byte for each row.
-type narrow [pieceRows / wordRows]uint64
+// narrowBytes leaves room for what is written beyond the last row.
+const narrowBytes = pieceRows + 2*wordRows
 
-func (n *narrow) at(row int) int64 {
-	return int64(n[row/wordRows%len(n)] >> (row % wordRows * 8) & 0xff)
-}
+// narrow is a column with a byte for each row. The bytes after its last row are arbitrary.
+type narrow [narrowBytes]byte
 
-// transpose fills columns, of which there is a multiple of eight, from rows that start every stride bytes.
-// Up to the next multiple of eight, it repeats the last row.
-func transpose(columns []narrow, rows []byte, count, stride int) {
-	last := rows[(count-1)*stride:][:stride]
-	for ; count%wordRows != 0; count++ {
-		copy(rows[count*stride:], last)
-	}
-	for word := range count / wordRows {
-		for first := 0; first < len(columns); first += 8 {
-			from := rows[word*wordRows*stride+first:]
+func (n *narrow) at(row int) int64 { return int64(n[row]) }
+
+// word returns the eight rows from one on.
+func (n *narrow) word(row int) uint64 { return binary.LittleEndian.Uint64(n[row&(pieceRows-1):]) }
+
+// transpose turns rows of stride bytes, which is a multiple of eight, into columns that start every narrowBytes.
+// It goes on to the next multiple of eight rows.
+func transpose(columns, rows []byte, count, stride int) {
+	for done := 0; done < count; done += wordRows {
+		for first := 0; first < stride; first += 8 {
+			from := rows[done*stride+first:]
 			row := func(i int) uint64 { return binary.LittleEndian.Uint64(from[i*stride:]) }
 			const halves, quarters, eighths = 0x00000000ffffffff, 0x0000ffff0000ffff, 0x00ff00ff00ff00ff
 			a, e := swap(row(0), row(4), halves, 32)
@@ -42,11 +42,19 @@ func transpose(columns []narrow, rows []byte, count, stride int) {
 			b, d = swap(b, d, quarters, 16)
 			e, g = swap(e, g, quarters, 16)
 			f, h = swap(f, h, quarters, 16)
-			to, w := (*[8]narrow)(columns[first:]), word%len(narrow{})
-			to[0][w], to[1][w] = swap(a, b, eighths, 8)
-			to[2][w], to[3][w] = swap(c, d, eighths, 8)
-			to[4][w], to[5][w] = swap(e, f, eighths, 8)
-			to[6][w], to[7][w] = swap(g, h, eighths, 8)
+			a, b = swap(a, b, eighths, 8)
+			c, d = swap(c, d, eighths, 8)
+			e, f = swap(e, f, eighths, 8)
+			g, h = swap(g, h, eighths, 8)
+			to := (*[7*narrowBytes + wordRows]byte)(columns[first*narrowBytes+done:])
+			put := func(column int, word, next uint64) {
+				binary.LittleEndian.PutUint64(to[column*narrowBytes:], word)
+				binary.LittleEndian.PutUint64(to[(column+1)*narrowBytes:], next)
+			}
+			put(0, a, b)
+			put(2, c, d)
+			put(4, e, f)
+			put(6, g, h)
 		}
 	}
 }
@@ -60,11 +68,17 @@ func swap(a, b, low uint64, shift uint) (uint64, uint64) {
 // noBase is the base of a column that has none.
 var noBase narrow
 
+// lastWord returns the row at which a column's last word starts, and a mask of that word's bytes that are rows.
+func lastWord(rows int) (row int, used uint64) {
+	return (rows - 1) &^ (wordRows - 1), ^uint64(0) >> (-rows & (wordRows - 1) * 8)
+}
+
 // is reports whether the column is the same whole number throughout.
 func (n *narrow) is(centre int64, rows int) bool {
-	var differs uint64
-	for _, word := range n[:(rows+wordRows-1)/wordRows] {
-		differs |= word ^ uint64(centre)*ones
+	last, used := lastWord(rows)
+	differs := (n.word(last) ^ uint64(centre)*ones) & used
+	for row := 0; row < last; row += wordRows {
+		differs |= n.word(row) ^ uint64(centre)*ones
 	}
 	return differs == 0 && uint64(centre) <= report.MaxNarrow
 }
@@ -72,11 +86,11 @@ func (n *narrow) is(centre int64, rows int) bool {
 // near compares the column with base plus centre, of which one is zero. It fails if any value is off by more than 1.
 func (n *narrow) near(base *narrow, centre int64, rows int) (m misses, ok bool) {
 	var far uint64
-	for i := (rows - 1) / wordRows; i >= 0; i-- {
-		word, from := n[i%len(n)], base[i%len(n)]+uint64(centre)*ones
+	for row, used := lastWord(rows); row >= 0; row, used = row-wordRows, ^uint64(0) {
+		word, from := n.word(row), base.word(row)+uint64(centre)*ones
 		// Each byte is 0x80 where the value is one less, 0x81 where it is equal, and 0x82 where it is one more.
 		u := (word + ones | highs) - from
-		far |= (word|from)&highs | (u^highs)&^(3*ones) | u&(u>>1)&ones
+		far |= ((word|from)&highs | (u^highs)&^(3*ones) | u&(u>>1)&ones) & used
 		missed := ^u & ones
 		m.rows, m.low = m.rows<<wordRows|gather(missed), m.low<<wordRows|gather(missed&^(u>>1))
 	}

@@ -26,7 +26,7 @@ type run struct {
 	// units holds, for each column, the power of ten that its values are divided by. It is empty if all are whole.
 	units []uint8
 	// In encoding, a column that is still narrow has in values only what is wide, as report.Nums.
-	narrow   []narrow
+	narrow   []byte // a narrow for each column
 	isNarrow []bool
 }
 
@@ -38,15 +38,12 @@ func (r *run) column(c int32) []int64 {
 	values := r.values[int(c)*r.rows:][:r.rows]
 	if n := r.bytes(c); n != nil {
 		r.isNarrow[c] = false
-		var word uint64
-		for i, wide := range values {
-			if i%wordRows == 0 {
-				word = n[i/wordRows%len(n)]
+		for i, b := range n[:len(values)] {
+			if b == report.Wide {
+				values[i] = report.Num(values[i]).Int()
+			} else {
+				values[i] = int64(b)
 			}
-			if values[i] = int64(word & 0xff); word&report.Wide != 0 {
-				values[i] = report.Num(wide).Int()
-			}
-			word >>= 8
 		}
 	}
 	return values
@@ -55,10 +52,12 @@ func (r *run) column(c int32) []int64 {
 // bytes returns nil unless the column is narrow.
 func (r *run) bytes(c int32) *narrow {
 	if int(c) < len(r.isNarrow) && r.isNarrow[c] {
-		return &r.narrow[c]
+		return r.narrowAt(int(c))
 	}
 	return nil
 }
+
+func (r *run) narrowAt(c int) *narrow { return (*narrow)(r.narrow[c*narrowBytes:]) }
 
 // addRun reuses the memory of an earlier piece's run.
 func (p *piece) addRun() *run {
@@ -74,7 +73,7 @@ func (r *run) scale() {
 	for c := range r.units {
 		values, unit := r.column(int32(c)), 0
 		for i, wide := range values {
-			if values[i] = 1000 * r.narrow[c].at(i); r.narrow[c].at(i) == report.Wide {
+			if values[i] = 1000 * r.narrowAt(c).at(i); r.narrowAt(c).at(i) == report.Wide {
 				values[i] = report.Num(wide).Thousandths()
 			}
 			for values[i]%perUnit[unit] != 0 {

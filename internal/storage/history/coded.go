@@ -25,6 +25,9 @@ func Code(dst []byte, series iter.Seq[Series], summary []byte) (Coded, error) {
 	return appendSummary(dst, summary), nil
 }
 
+// WithSummary appends a summary to a block that was coded without one.
+func (c Coded) WithSummary(summary []byte) Coded { return appendSummary(c, summary) }
+
 // Check says whether this release can store and read the block. It does not decode it.
 func (c Coded) Check() error {
 	switch {
