@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// A block has the highest version of its layouts, so a release that knows only version 1 reads all that it can.
-	firstVersion = 1
+	// A block has the least version that can hold it. Up to 2 that is the highest of its layouts, and 3 allows long pages.
+	firstVersion     = 1
+	longPagesVersion = 3
 
 	// pieceRows lets one word hold a bit for each row. A longer series is cut into pieces.
 	pieceRows = 64
@@ -24,6 +25,10 @@ const (
 	// layoutsPerPage, it bounds what is read beside the session that was asked for.
 	pageCells      = 23_000
 	layoutsPerPage = 64
+	// Only two or three of a gallery's sessions fit such a page, and a page's first has no peers to be predicted from, so it
+	// takes far more bits and time. A page therefore goes on until it has pagePieces, or else longPageCells values.
+	pagePieces    = 8
+	longPageCells = 4 * pageCells
 )
 
 // ErrMalformed means that the bytes are not a block that this release can read.

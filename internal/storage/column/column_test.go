@@ -132,7 +132,7 @@ func TestVersion1StaysReadable(t *testing.T) {
 		t.Fatal(err)
 	}
 	check(t, column.Bytes(block), series, nil)
-	block[0] = report.LayoutVersion + 1
+	block[0] = column.LatestVersion + 1
 	if err := column.Read(column.Bytes(block), nil, nil); !errors.Is(err, column.ErrMalformed) {
 		t.Errorf("another version gave %v", err)
 	}

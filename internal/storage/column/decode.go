@@ -95,7 +95,7 @@ func Read(source Source, slots []uint32, visit func(*Entry) error) error {
 		d.startReading(stream)
 		d.startPage(priors(), pg.firstSlot, d.blockEnd)
 		for d.next(false, 0) && wanted(d.slot, last) {
-			d.failed = d.cells >= pageCells
+			d.failed = d.cells >= longPageCells
 			if d.piece(&d.current); d.failed {
 				return cmp.Or(d.unread, ErrMalformed)
 			}
@@ -125,7 +125,7 @@ func (d *decoder) open(source Source) error {
 		return err
 	}
 	c := varint.NewReader(front)
-	known := c.UpTo(report.LayoutVersion) >= firstVersion
+	known := c.UpTo(longPagesVersion) >= firstVersion
 	length := int(c.UpTo(int64(size)))
 	at := len(front) - len(c.Rest()) + length
 	if !known || c.Err() != nil || at > size {

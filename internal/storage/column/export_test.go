@@ -11,6 +11,9 @@ const priorWeight = 16
 
 const evenOdds = odds(1 << 31)
 
+// LatestVersion is the highest that a block can have.
+const LatestVersion = longPagesVersion
+
 // FirstPriorBytes is how much of the priors version 1 has.
 var FirstPriorBytes = len(priorBytes)
 
