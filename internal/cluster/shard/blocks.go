@@ -16,39 +16,37 @@ import (
 type blockCoder struct {
 	records []history.Record
 	// runs are the projections of one session's runs.
-	runs    []*report.Run
-	summary []byte
-	block   history.Coded
-	job     *background.Job
+	runs                 []*report.Run
+	projections, windows []byte
+	block                history.Coded
+	job                  *background.Job
 }
 
 // code returns a stretch's block, which is valid until the next call.
 func (c *blockCoder) code(stretch *lane.Stretch) (_ history.Coded, err error) {
-	c.summary = c.summary[:0]
-	if stretch.IsGallery() {
+	c.projections, c.windows = c.projections[:0], c.windows[:0]
+	gallery := stretch.IsGallery()
+	// The windows come first, so that the rows find a gallery's layouts parsed.
+	if gallery || stretch.WorthStoring() {
+		c.windows, err = stretch.Windows().AppendBinary(c.windows)
+		if err != nil {
+			return nil, err
+		}
+	}
+	if gallery {
 		err = c.codeGallery(stretch)
 	} else {
-		err = c.codeOther(stretch)
+		err = c.codeRows(stretch, func(uint32, []lane.Saved) error { return nil })
 	}
 	if err != nil {
 		return nil, err
 	}
-	c.block = c.block.WithSummary(c.summary)
+	c.block = withSummary(c.block, c.projections, c.windows)
 	return c.block, nil
-}
-
-func (c *blockCoder) codeOther(stretch *lane.Stretch) (err error) {
-	if stretch.WorthStoring() {
-		if c.summary, err = stretch.Windows().AppendBinary(c.summary); err != nil {
-			return err
-		}
-	}
-	return c.codeRows(stretch, func(uint32, []lane.Saved) error { return nil })
 }
 
 // codeGallery codes each sender's projection right after its rows, while its runs are decoded.
 func (c *blockCoder) codeGallery(stretch *lane.Stretch) error {
-	stretch.Windows() // first, so that the rows find the layouts parsed
 	var projector account.Projector
 	projections := column.NewWriter()
 	defer projections.Close()
@@ -62,8 +60,8 @@ func (c *blockCoder) codeGallery(stretch *lane.Stretch) error {
 	if err != nil {
 		return err
 	}
-	c.summary, err = appendGallerySummary(c.summary, stretch, projections)
-	return err
+	c.projections = appendProjections(c.projections, projections)
+	return nil
 }
 
 // codeRows makes c.block, without a summary. It calls coded after each session, whose records are then in c.records.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"example.com/freezeframe/internal/lane"
 	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/internal/storage/column"
 	"example.com/freezeframe/internal/storage/history"
@@ -17,40 +16,35 @@ import (
 // bytes and the block's size. A release that does not know the byte takes it for another version of windows, and rebuilds them.
 const (
 	withProjections = 0x80
-	// withPackedWindows also says that the windows are compressed. History does that only for a small summary, as a
-	// keynote's is read in parts. A gallery's is read whole, and grows fiftyfold when its relay fails.
+	// withPackedWindows also says that the windows are one zstd frame. Only releases up to 3.1.0 write it.
 	withPackedWindows = 0x81
 	projectionsHead   = 1 + 4
 
 	mostPackedWindows = 16 << 20
 )
 
-// Neither can fail with these options.
-var (
-	packer = sync.OnceValue(func() *zstd.Encoder {
-		e, _ := zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithWindowSize(history.MaxPackedSummary), zstd.WithEncoderConcurrency(1))
-		return e
-	})
-	unpacker = sync.OnceValue(func() *zstd.Decoder {
-		d, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(mostPackedWindows), zstd.WithDecoderConcurrency(0))
-		return d
-	})
-)
+var unpacker = sync.OnceValue(func() *zstd.Decoder {
+	// It cannot fail with these options.
+	d, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(mostPackedWindows), zstd.WithDecoderConcurrency(0))
+	return d
+})
 
-// appendGallerySummary appends what is stored beside a gallery's reports.
-func appendGallerySummary(dst []byte, stretch *lane.Stretch, projections column.Writer) (_ []byte, err error) {
+// appendProjections appends what a gallery's summary has before its windows.
+func appendProjections(dst []byte, projections column.Writer) []byte {
 	start := len(dst)
 	dst = projections.Finish(append(dst, withProjections, 0, 0, 0, 0))
-	middle := len(dst)
-	binary.LittleEndian.PutUint32(dst[start+1:], uint32(middle-start-projectionsHead))
-	if dst, err = stretch.Windows().AppendBinary(dst); err != nil {
-		return nil, err
-	}
-	if size := len(dst) - start; size > history.MaxPackedSummary && size <= mostPackedWindows && !stretch.HasMany() {
-		dst[start] = withPackedWindows
-		dst = append(dst[:middle], packer().EncodeAll(dst[middle:], nil)...)
-	}
-	return dst, nil
+	binary.LittleEndian.PutUint32(dst[start+1:], uint32(len(dst)-start-projectionsHead))
+	return dst
+}
+
+// withSummary appends a lane's summary to its block. Either part may be empty.
+func withSummary(block history.Coded, projections, windows []byte) history.Coded {
+	counts := summary.CountsSize(windows, summary.Seconds)
+	return block.WithSummary(
+		history.Section{Bytes: projections, Packing: history.AsIs},
+		history.Section{Bytes: windows[:counts], Packing: history.AsBytes},
+		history.Section{Bytes: windows[counts:], Packing: history.AsRecords},
+	)
 }
 
 // section is a run of another source's bytes.

@@ -22,11 +22,11 @@ func Code(dst []byte, series iter.Seq[Series], summary []byte) (Coded, error) {
 		return nil, err
 	}
 	binary.LittleEndian.PutUint32(dst[start+1:], uint32(min(len(dst)-start-codedHead, maxPartBytes)))
-	return appendSummary(dst, summary), nil
+	return appendSummary(dst, Section{summary, AsBytes}), nil
 }
 
 // WithSummary appends a summary to a block that was coded without one.
-func (c Coded) WithSummary(summary []byte) Coded { return appendSummary(c, summary) }
+func (c Coded) WithSummary(sections ...Section) Coded { return appendSummary(c, sections...) }
 
 // Check says whether this release can store and read the block. It does not decode it.
 func (c Coded) Check() error {
