@@ -42,9 +42,11 @@ func (s RowSet) Has(i int) bool { return s>>(i%MaxRunRows)&1 != 0 }
 type Run struct {
 	rows []runRow
 	// heads are those that were written whole.
-	heads   []Head
-	least   []Num
-	varying []varyingColumn
+	heads []Head
+	least []Num
+	// leastBytes is least as in a row, which a Sieve tests eight values at a time.
+	leastBytes []byte
+	varying    []varyingColumn
 	// bits ends in a word of padding.
 	bits []byte
 }
@@ -80,6 +82,7 @@ func (r *Run) Decode(b []byte) error {
 	if at, err = decodeNums(r.least, b); err != nil {
 		return err
 	}
+	r.leastBytes = append(r.leastBytes[:0], b[:at]...)
 	return r.decodeVarying(b[at:])
 }
 
@@ -192,26 +195,36 @@ func (s Sieve) Passing(r *Run) RowSet {
 	if len(s) == 0 {
 		return 0
 	}
-	passing, varying := ^RowSet(0)>>(MaxRunRows-r.Len()), r.varying
-	for column, least := range r.least {
-		if len(varying) == 0 || int(varying[0].column) != column {
-			if !meets(s[column], least) {
-				return 0
-			}
-			continue
-		}
-		c := varying[0]
-		varying = varying[1:]
-		if meets(s[column], least) && meets(s[column], least+(1<<c.width-1)<<tagBits) {
+	leastPass := s.Passes(r.leastBytes)
+	if !leastPass && !s.passesConstants(r) {
+		return 0
+	}
+	passing := ^RowSet(0) >> (MaxRunRows - r.Len())
+	for _, c := range r.varying {
+		demand, least := s[c.column], r.least[c.column]
+		if (leastPass || meets(demand, least)) && meets(demand, least+(1<<(c.width%32)-1)<<tagBits) {
 			continue
 		}
 		for i := range r.rows {
-			if !meets(s[column], r.value(c, i)) {
+			if !meets(demand, r.value(c, i)) {
 				passing &^= 1 << i
 			}
 		}
 	}
 	return passing
+}
+
+// passesConstants reports whether the columns that do not vary meet their demands.
+func (s Sieve) passesConstants(r *Run) bool {
+	varying := r.varying
+	for column, least := range r.least {
+		if len(varying) > 0 && int(varying[0].column) == column {
+			varying = varying[1:]
+		} else if !meets(s[column], least) {
+			return false
+		}
+	}
+	return true
 }
 
 func meets(demand byte, n Num) bool {

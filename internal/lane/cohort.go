@@ -21,6 +21,6 @@ func (l *Lane) markCohorts(seat uint32, layout *report.Layout, stamp *clock.Stam
 		return
 	}
 	if flags := relaysign.CohortFlags(layout, row, sign); flags != 0 {
-		l.voter.Mark(&cohort.Mark{Slot: s.slot, Relay: layout.Shape.Relay, Tags: tags, Second: relaysign.Second(stamp), Flags: flags})
+		l.voter.Mark(&cohort.Mark{Slot: s.slot, Relay: s.form.vote.Relay(), Tags: tags, Second: relaysign.Second(stamp), Flags: flags})
 	}
 }

@@ -69,3 +69,6 @@ func (s *Sealed) sheetBlocks() (blocks []Block) {
 
 // Legible reports whether the layout's reports can show anything.
 func (c *Cursor) Legible() bool { return c.legible }
+
+// Relay is the layout's relay. All layouts share this copy of the name, so reading it seldom waits for memory.
+func (c *Cursor) Relay() string { return c.relay.Value() }
