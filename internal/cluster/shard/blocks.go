@@ -23,7 +23,7 @@ type blockCoder struct {
 }
 
 // code returns a stretch's block, which is valid until the next call.
-func (c *blockCoder) code(stretch *lane.Stretch) (_ history.Coded, err error) {
+func (c *blockCoder) code(stretch *lane.Stretch, laneNumber int) (_ history.Coded, err error) {
 	c.projections, c.windows = c.projections[:0], c.windows[:0]
 	gallery := stretch.IsGallery()
 	// The windows come first, so that the rows find a gallery's layouts parsed.
@@ -41,7 +41,7 @@ func (c *blockCoder) code(stretch *lane.Stretch) (_ history.Coded, err error) {
 	if err != nil {
 		return nil, err
 	}
-	c.block = withSummary(c.block, c.projections, c.windows)
+	c.block = withSummary(c.block, laneNumber, c.projections, c.windows)
 	return c.block, nil
 }
 

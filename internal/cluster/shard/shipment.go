@@ -158,7 +158,7 @@ func (s *Shard) findBlocks(c *checkpoint) error {
 			reportsFetched.Add(float64(l.stretch.Reports()))
 			continue
 		}
-		block, err := coder.code(l.stretch)
+		block, err := coder.code(l.stretch, l.head.Name.Number)
 		if err != nil {
 			return err
 		}

@@ -21,6 +21,11 @@ const (
 	projectionsHead   = 1 + 4
 
 	mostPackedWindows = 16 << 20
+
+	// A large lane in trouble has windows of some 200 KB, which take half a millisecond to unpack, and a first ticket reads those
+	// of every lane. So that this does not grow with the room, its lanes after the first packedLanes pack only small windows.
+	packedLanes  = 32
+	smallWindows = 64 << 10
 )
 
 var unpacker = sync.OnceValue(func() *zstd.Decoder {
@@ -38,7 +43,10 @@ func appendProjections(dst []byte, projections column.Writer) []byte {
 }
 
 // withSummary appends a lane's summary to its block. Either part may be empty.
-func withSummary(block history.Coded, projections, windows []byte) history.Coded {
+func withSummary(block history.Coded, laneNumber int, projections, windows []byte) history.Coded {
+	if laneNumber > packedLanes && len(windows) > smallWindows {
+		return block.WithSummary(history.Section{Bytes: projections, Packing: history.AsIs}, history.Section{Bytes: windows, Packing: history.AsIs})
+	}
 	counts := summary.CountsSize(windows, summary.Seconds)
 	return block.WithSummary(
 		history.Section{Bytes: projections, Packing: history.AsIs},
