@@ -42,12 +42,20 @@ func (r *Run) Narrow(first, end int, narrow []byte, columnBytes int, wide []int6
 	return whole
 }
 
+// spreadMasks has, for each width, the bits of four values in a word, of two in each half, and of one in each quarter.
+var spreadMasks = func() (masks [8][3]uint64) {
+	for width := range masks {
+		masks[width] = [3]uint64{1<<(4*width) - 1, (1<<(2*width) - 1) * 0x1_00000001, (1<<width - 1) * 0x1_0001_0001_0001}
+	}
+	return masks
+}()
+
 // excesses returns, a byte each, what eight rows add to the least value of a column that is less than a byte wide.
 // It moves the upper four to the upper half of the word, then two of each four to the next quarter, and then one of each two.
 func (r *Run) excesses(c varyingColumn, first int) uint64 {
 	bit, width := c.at+uint32(first)*c.width, c.width%8
 	word := binary.LittleEndian.Uint64(r.bits[bit/8:]) >> (bit % 8)
-	four, two, one := uint64(1)<<(4*width)-1, (uint64(1)<<(2*width)-1)*0x1_00000001, (uint64(1)<<width-1)*0x1_0001_0001_0001
+	four, two, one := spreadMasks[width][0], spreadMasks[width][1], spreadMasks[width][2]
 	word = word&four | word>>(4*width)&four<<32
 	word = word&two | word>>(2*width)&two<<16
 	return word&one | word>>width&one<<8

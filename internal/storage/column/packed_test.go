@@ -103,3 +103,18 @@ func TestTheLargestGalleriesComeBack(t *testing.T) {
 	series := gallery(t, 9, 200).Series
 	check(t, encode(t, series), series, nil)
 }
+
+// Each copy codes the empty rows of its blocks of votes itself, with whichever encoder is spare.
+func TestABlockDoesNotDependOnTheOneBefore(t *testing.T) {
+	small := gallery(t, 2, 2).Series
+	want := encode(t, small)
+	for range 5 {
+		encode(t, gallery(t, 10, 50).Series[1:])
+		if got := encode(t, nil); !bytes.Equal(got, []byte{1, 3, 0, 0, 0}) {
+			t.Fatalf("an empty block is %x", got)
+		}
+		if !bytes.Equal(encode(t, small), want) {
+			t.Fatal("a small block differs")
+		}
+	}
+}
