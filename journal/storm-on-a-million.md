@@ -70,12 +70,33 @@ These are single runs of `b2a717b6` on a quiet machine of 32 cores: the command 
 No answer was graded wrong. With 60,000 viewers and 30,000 tickets a minute, the larger lanes took 3.6 cores in place of 4.0, and the p99 was 24 ms in place of 21.
 So 16,384 is the default. It is also the most for which a lane gets rasters, whose numbers have 16 bits. The price is that a room of 60,000 lies on four shards and not eight.
 
+## The ratio
+
+```sh
+go run ./bench/peers --only storm --viewers 1000000
+```
+
+A ticket took 23.9 ms on the million and 3.2 on 8,000, which is **7.5 times** and not 2. That is one run with lanes of 16,384, on a machine with three times more to run than it had cores, and it needs 16 GB.
+Rounds of probes were 13.1 of the 23.9 ms, and first rounds 6.2.
+
+## Calls on twelve nodes
+
+Twelve local nodes held a room of 4,000 in lanes of 64, so its lanes lay on all of them. These are the whole cluster's counts over 10 s, on the same busy machine.
+
+| tickets offered a second | questions a second | calls to lanes a second | polls of the logs a second | refused |
+| --- | --- | --- | --- | --- |
+| 50 | 140 | 1,650 | 950 | none |
+| 400 | 480 | 1,900 | 3,300 | 63% |
+
+So the calls to lanes no longer grow with the tickets. The polls still do, until each process sends its 800 or so a second, and they are then the commoner call.
+On 24 machines at `60b1bad7`, four tickets in five were refused, while adding up the votes of other rooms took 29% of the nodes' CPU. That run had none of the later changes.
+
 ## What stands in the way
 
 - **The first 15 s.** The storm begins on cold lanes, just as a sender's fault has the whole million send each report at once. Reports are then 7 to 12 s behind.
 - **A ticket's cost.** At 50,000 a minute the nodes take 16 cores once that is over. If 6 are for reports, a ticket and its share of the timelines take 12 ms, against the 7 that there are.
 - **Stragglers' probes** are the largest part that grows with the room. One viewer's own episode has a time that nobody else asks about, so each lane judges its stories anew, in about 170 µs. Such a ticket asks three or four, as its episode is split where it meets a shared fault. They were a fifth of all probes, and nearly half of the lanes' work.
-- **The fixed cost** is still 4 ms. A quarter of it is decoding the complainant's reports from pages of 16 sessions.
+- **The fixed cost** is still over 3 ms. About a quarter of it is decoding the complainant's reports from pages of 16 sessions.
 
 ## Weighed, and not built
 
