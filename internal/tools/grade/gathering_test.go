@@ -11,6 +11,7 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/lib/outbox"
 	"example.com/freezeframe/internal/query/offline"
 	"example.com/freezeframe/internal/tools/sim/scenario"
@@ -263,6 +264,16 @@ func TestAFewHitViewersConvictNoRelayWhileTheOthersAreBehind(t *testing.T) {
 		return math.MaxInt64
 	}
 	if err := p.compare(p.room.Event + 25_000); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestASharedStutterIsNotCalledHealthyInItsFirstSeconds(t *testing.T) {
+	if knownbug.Expect(t, "ms into the event") {
+		return
+	}
+	p := twoPacesOf(t, "shared-pauses", 1)
+	if err := p.compare(p.room.Event + 3000); err != nil {
 		t.Fatal(err)
 	}
 }
