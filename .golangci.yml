@@ -1,6 +1,6 @@
 version: "2"
 run:
-  build-tags: [kubernetes]
+  build-tags: [conformance, kotlin, kubernetes]
 linters:
   default: standard
   enable:

@@ -15,7 +15,7 @@ class Options(
     val relay: String? = null,
     /** A private folder in which unacknowledged reports outlive the process. Without it they end with the session. */
     val directory: File? = null,
-    /** Bounds the memory of unacknowledged reports. Beyond it the oldest are dropped. The default holds an hour with six tracks. */
+    /** Bounds the memory of unacknowledged reports. Beyond it the oldest are dropped. The default holds about an hour with six tracks. */
     val maxBytes: Int = 2 shl 20,
     /** For private certificates. Null trusts the system's. */
     val tls: SSLSocketFactory? = null,

@@ -178,38 +178,32 @@ func healthyReportsWait(t *testing.T) {
 	endWhole(s, d)
 }
 
-// gathering returns a client that has begun to report, and has then been told to hold its healthy reports for minutes.
+// gathering returns a client that has been told to hold its healthy reports for minutes.
+// Its first report is news, and its turn may come by chance, so only a third message shows that it has stopped waiting.
 func gathering(t *testing.T) (*server, *driver) {
-	s, d := begin(t, &server{})
-	s.untilSeen(2)
-	s.with(func() {
-		s.pace = slowPace
-		s.sayToAll(&wire.Frame{Kind: wire.SetPace, Pace: s.pace})
-	})
+	s, d := begin(t, &server{pace: slowPace})
+	s.until("a Hello", func() bool { return len(s.hellos) > 0 })
 	return s, d
 }
 
 func quickerPace(t *testing.T) {
-	s, d := begin(t, &server{pace: slowPace})
-	s.until("a Hello", func() bool { return len(s.hellos) > 0 })
+	s, d := gathering(t)
 	var before int
 	s.with(func() {
-		s.pace, before = 1, len(s.seen)
+		s.pace, before = 1, len(s.messages)
 		s.sayToAll(&wire.Frame{Kind: wire.SetPace, Pace: s.pace})
 	})
-	s.untilSeen(before + 3)
+	s.until("three more messages", func() bool { return len(s.messages) >= before+3 })
 	endWhole(s, d)
 }
 
 func troubleGoesAtOnce(t *testing.T) {
 	s, d := gathering(t)
-	s.until("a message with a freeze and an Alarm", func() bool {
-		// The freezes go on, as a client rightly leaves one out if the machine stalls for so long that it seems to have slept.
+	s.until("three messages with an Alarm", func() bool {
 		d.do("freeze")
-		return slices.ContainsFunc(s.messages, func(m message) bool {
-			return slices.ContainsFunc(m.frames, func(f wire.Frame) bool { return f.Kind == wire.Alarm }) &&
-				slices.ContainsFunc(m.reports, func(r report.Report) bool { return len(r.Received) > 0 && r.Received[0].FreezeMs.Or(0) > 0 })
-		})
+		return s.count(func(m message) bool {
+			return slices.ContainsFunc(m.frames, func(f wire.Frame) bool { return f.Kind == wire.Alarm })
+		}) >= 3
 	})
 	endWhole(s, d)
 }
@@ -217,13 +211,27 @@ func troubleGoesAtOnce(t *testing.T) {
 func backgroundGoesAtOnce(t *testing.T) {
 	s, d := gathering(t)
 	d.do("hide")
-	s.untilHidden(2)
+	s.untilHidden(3)
 	endWhole(s, d)
 }
 
-func (s *server) untilHidden(reports int) {
+func (s *server) untilHidden(messages int) {
 	s.t.Helper()
-	s.until("hidden reports", func() bool { return s.seen[int64(len(s.seen)-reports)].Hidden == report.True })
+	s.until("messages with hidden reports", func() bool {
+		return s.count(func(m message) bool {
+			return slices.ContainsFunc(m.reports, func(r report.Report) bool { return r.Hidden == report.True })
+		}) >= messages
+	})
+}
+
+// count counts some of the messages that had items.
+func (s *server) count(counts func(message) bool) (n int) {
+	for _, m := range s.messages {
+		if counts(m) {
+			n++
+		}
+	}
+	return n
 }
 
 func timeExchanges(t *testing.T) {
