@@ -155,36 +155,30 @@ func (s *surrounded) pieces(seconds relayvote.Seconds) (pieces []relayvote.Tally
 	return pieces
 }
 
-// digestsOf returns a fleet's ticket's digest, as a hash, for each choice of the votes that a sight leaves in doubt.
-func (h *history) digestsOf(r *room, e *record.Event, sight sight) (map[uint32]bool, error) {
+// someDigest reports whether some choice of the votes that a sight leaves in doubt gives a fleet's ticket its own digest or, without same, another.
+func (h *history) someDigest(r *room, e *record.Event, sight sight, same bool) bool {
 	o, err := h.oracleAt(r, e.End+1, map[*made]*report.Report{})
 	if err != nil {
-		return nil, err
+		return false // The replay reports the error.
 	}
-	digests := map[uint32]bool{}
 	for view, err := range o.views(e, sight) {
-		if err != nil {
-			return nil, err
+		if err == nil && (view.Fields["digest"] == e.View.Fields["digest"]) == same {
+			return true
 		}
-		digests[view.Fields["digest"]] = true
 	}
-	return digests, nil
+	return false
 }
 
 // controlExplains reports whether a digest is that of the fleet's reports with the control as it stood then, and the control has changed since.
 // A digest that differs from the one on all reports is then right.
 func (h *history) controlExplains(r *room, e *record.Event) bool {
-	then, errThen := h.digestsOf(r, e, sightOf(e))
-	closing, errClosing := h.digestsOf(r, e, sightOf(&record.Event{Start: never - 1, End: never - 1}))
-	got := e.View.Fields["digest"]
-	return errThen == nil && errClosing == nil && then[got] && (!closing[got] || len(closing) > 1)
+	closing := &record.Event{Start: never - 1, End: never - 1}
+	return h.someDigest(r, e, sightOf(closing), false) && h.someDigest(r, e, sightOf(e), true)
 }
 
 // controlMayRevise reports whether late votes or erased rooms on other relays can have changed a ticket's digest.
 func (h *history) controlMayRevise(r *room, e *record.Event) bool {
-	digests, err := h.digestsOf(r, e, h.firstSightOf(e))
-	delete(digests, e.View.Fields["digest"])
-	return err == nil && len(digests) > 0
+	return h.someDigest(r, e, h.firstSightOf(e), false)
 }
 
 // othersFailedToo reports whether, in some second of a verdict's episode, the other relays lost two fifths of their people, or as many rooms as the fleet has.

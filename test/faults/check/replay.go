@@ -98,6 +98,9 @@ func (c *checker) replays() error {
 	return rooms.Wait()
 }
 
+// mostFaults end a room's replay. Each may have cost hundreds of choices of votes, and the run has failed anyway.
+const mostFaults = 20
+
 func (c *checker) replay(r *room, found func(e *record.Event, fault string)) error {
 	var answers []quiet
 	for _, e := range slices.Concat(r.tickets, r.views) {
@@ -109,6 +112,7 @@ func (c *checker) replay(r *room, found func(e *record.Event, fault string)) err
 	slices.SortFunc(answers, func(a, b quiet) int { return cmp.Compare(a.until, b.until) })
 	parsed := map[*made]*report.Report{}
 	var oracle *oracle
+	faults := 0
 	for _, q := range answers {
 		if oracle == nil || oracle.at <= q.since {
 			var err error
@@ -116,7 +120,14 @@ func (c *checker) replay(r *room, found func(e *record.Event, fault string)) err
 				return err
 			}
 		}
-		found(q.Event, oracle.faultOf(q.Event))
+		fault := oracle.faultOf(q.Event)
+		found(q.Event, fault)
+		if fault != "" {
+			faults++
+		}
+		if faults == mostFaults {
+			break
+		}
 	}
 	return nil
 }
