@@ -168,7 +168,9 @@ func (c *cluster) eventually(what string, done func() bool) {
 	}
 }
 
-func (c *cluster) service(i int) *query.Service { return query.New(c.nodes[i].Router, time.Now) }
+func (c *cluster) service(i int) *query.Service {
+	return query.New(patientVotes{c.nodes[i].Router}, time.Now)
+}
 
 // erase erases a name, or else the room. With a time it is a repeat.
 func (c *cluster) erase(room, participant string, repeats int64) error {

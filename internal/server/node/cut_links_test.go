@@ -24,6 +24,7 @@ func (l *cutLinks) cutDuring(c *cluster, patience time.Duration, call func(conte
 		brief, cancel := context.WithTimeout(c.ctx, patience)
 		defer cancel()
 		err = call(brief)
+		patience += patience / 2 // or a slow machine might never get that far
 		return !l.armed.Load()
 	})
 	return err

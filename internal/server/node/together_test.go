@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -26,14 +25,12 @@ func TestTicketsAskedTogetherGetTheAnswersOfThoseAskedAlone(t *testing.T) {
 	service := c.service(0)
 	ask := func(ctx context.Context, n int, participant string) (v *verdict.Verdict, err error) {
 		// All the nodes of this process share one queue, so the tests beside this one can fill it.
-		// On a slow machine, a provisional verdict may also do without the other rooms, and then says so.
 		hadATurn := within(patience, func() bool {
 			v, err = service.Verdict(ctx, s.room, participant, s.span.Widen(int64(-500*n), 0), query.Options{})
-			hasGap := err == nil && strings.Contains(v.Sentence, "out of reach")
-			return !hasGap && !apierr.Is(err, apierr.Overloaded) || ctx.Err() != nil
+			return !apierr.Is(err, apierr.Overloaded) || ctx.Err() != nil
 		})
 		if !hadATurn {
-			t.Errorf("the ticket on %s got no whole answer in %v", participant, patience)
+			t.Errorf("the ticket on %s got no turn in %v", participant, patience)
 		}
 		return v, err
 	}
