@@ -36,10 +36,10 @@ type keynote struct {
 	stored   [][]byte
 }
 
-var keynoteLane = sync.OnceValue(func() *keynote { return keynoteOf(laneSessions) })
+var keynoteLane = sync.OnceValue(func() *keynote { return keynoteOf(laneSessions, 8) })
 
-// keynoteOf has six tracks on eight relays, and 2.5% of its sessions in trouble and a minute late.
-func keynoteOf(sessions int) *keynote {
+// keynoteOf has six tracks, and 2.5% of its sessions in trouble and a minute late.
+func keynoteOf(sessions, relays int) *keynote {
 	k, dice := &keynote{}, rand.New(rand.NewPCG(4, 0))
 	for _, from := range []string{"host", "sam", "tom"} {
 		k.streams = append(k.streams, Stream{From: from, Track: "mic", Kind: report.Audio}, Stream{From: from, Track: "cam", Kind: report.Video})
@@ -56,7 +56,7 @@ func keynoteOf(sessions int) *keynote {
 		}
 		return r
 	}
-	var layouts [8]*report.Layout
+	layouts := make([]*report.Layout, relays)
 	for relay := range layouts {
 		layouts[relay], _ = report.ParseLayout(report.AppendLayout(nil, reportOf(relay, 0)))
 	}
@@ -79,7 +79,7 @@ func keynoteOf(sessions int) *keynote {
 				hit, set = 6, min(laneSets-1, (second+60)/setSeconds)
 			}
 			at := clock.Placement{End: epoch + int64(second*1000+slot/3+dice.IntN(8)), Err: 30}
-			k.arrivals[set] = append(k.arrivals[set], arrival{uint32(slot), at, layouts[slot*31%8], &rows[hit][dice.IntN(64)]})
+			k.arrivals[set] = append(k.arrivals[set], arrival{uint32(slot), at, layouts[slot*31%relays], &rows[hit][dice.IntN(64)]})
 		}
 	}
 	for i := range k.arrivals {
@@ -167,19 +167,47 @@ func BenchmarkGrid(b *testing.B) {
 	}
 }
 
-// BenchmarkRaster is probes that share a raster: the same one again, and ones that nobody has asked before.
+// rasterCases are the same probe again, and ones that nobody has asked before.
+var rasterCases = []struct {
+	name     string
+	second   int64
+	distinct Ticks
+}{{"shared/same", faultSecond, 1}, {"shared/new", faultSecond, 1 << 10}, {"private/new", 85, 1 << 10}}
+
+// BenchmarkRaster is probes that share a raster.
 func BenchmarkRaster(b *testing.B) {
 	k := keynoteLane()
-	for _, c := range []struct {
-		name     string
-		second   int64
-		distinct Ticks
-	}{{"shared/same", faultSecond, 1}, {"shared/new", faultSecond, 1 << 10}, {"private/new", 85, 1 << 10}} {
+	for _, c := range rasterCases {
 		b.Run(c.name, func(b *testing.B) {
 			p := probeOf(clock.Span{From: epoch + c.second*1000, To: epoch + (c.second+9)*1000})
 			for cache, sets := NewScanCache(4<<20), k.decode(b); b.Loop(); {
 				p.Lead = (p.Lead + 1) % c.distinct
 				askCached(cache, &p, &k.roster, sets)
+			}
+		})
+	}
+}
+
+// BenchmarkMillion asks the rasters of a million viewers in turn, so that each has left the processor's nearer caches. Its times are for one lane.
+func BenchmarkMillion(b *testing.B) {
+	const lanes, relays = 62, 670
+	k := keynoteOf(mostMembers, relays)
+	sets := k.decode(b)
+	for _, c := range rasterCases {
+		b.Run(c.name, func(b *testing.B) {
+			p := probeOf(clock.Span{From: epoch + c.second*1000, To: epoch + (c.second+9)*1000})
+			var caches [lanes]*ScanCache
+			for i := range caches {
+				caches[i] = NewScanCache(16 << 20)
+				for range queriesForRaster + 1 {
+					askCached(caches[i], &p, &k.roster, sets)
+				}
+			}
+			for asked := 0; b.Loop(); asked++ {
+				if asked%lanes == 0 {
+					p.Lead, p.Near = (p.Lead+1)%c.distinct, fmt.Sprint("r", asked/lanes%relays)
+				}
+				askCached(caches[asked%lanes], &p, &k.roster, sets)
 			}
 		})
 	}

@@ -309,7 +309,7 @@ func TestOnlyPagesThatAreAskedAboutOftenHaveRasters(t *testing.T) {
 }
 
 func TestARasterNeedsNoStoredSet(t *testing.T) {
-	k, cache := keynoteOf(600), NewScanCache(4<<20)
+	k, cache := keynoteOf(600, 8), NewScanCache(4<<20)
 	sets, p := k.decode(t), probeOf(clock.Span{From: epoch + faultSecond*1000, To: epoch + (faultSecond+9)*1000})
 	p.Skip, p.Named = k.roster.ID(7), []string{"u7", "u8"}
 	for range queriesForRaster + 1 {
