@@ -59,11 +59,12 @@ type raster struct {
 	joined []bool
 	sets   []source
 
-	// By slot, storyOf has each session's story, and seats the relay that the story leaves out.
-	storyOf []uint16
-	seats   []seat
-	// onRelay counts the sessions by that relay, and newestOn begins the chain of those who ever had it.
-	onRelay, newestOn []uint16
+	// By slot, storyOf has each session's story, and relayOf one more than the relay that the story leaves out.
+	storyOf, relayOf []uint16
+	// onRelay counts the sessions by that relay, and everOn lists the slots of those who ever had it.
+	// A story only grows, so a session that has moved never has an only relay again, and is in one list at most.
+	onRelay []uint16
+	everOn  [][]uint16
 	// alone lists the intervals that stand alone, some of them twice. Stories have them, though a probe may not read them all.
 	alone []summary.Interval
 
@@ -82,10 +83,6 @@ type source struct {
 	serial  uint64
 	changes int
 }
-
-// seat has one more than a session's relay, and than the slot before it in that relay's chain.
-// A story only grows, so a session that has moved never has an only relay again, and is in one chain at most.
-type seat struct{ relay, previous uint16 }
 
 // member is a session in a raster.
 type member struct {
@@ -164,12 +161,12 @@ func (x *raster) extend(m *mapping, s *summary.Set) (fits bool) {
 // admit makes members of the sessions that have joined since.
 func (x *raster) admit(r *roster.Roster) {
 	if len(x.storyOf) < r.Len() {
-		x.storyOf, x.seats = lengthened(x.storyOf, r.Len()), lengthened(x.seats, r.Len())
+		x.storyOf, x.relayOf = lengthened(x.storyOf, r.Len()), lengthened(x.relayOf, r.Len())
 	}
 }
 
 func (x *raster) member(slot uint32) member {
-	return member{x.storyOf[slot], uint32(x.seats[slot].relay) - 1}
+	return member{x.storyOf[slot], uint32(x.relayOf[slot]) - 1}
 }
 
 // membersOn yields the slots of those whose only relay is the given one.
@@ -178,8 +175,8 @@ func (x *raster) membersOn(relay uint32) iter.Seq[uint32] {
 		if int(relay) >= len(x.onRelay) {
 			return
 		}
-		for after := x.newestOn[relay]; after != 0; after = x.seats[after-1].previous {
-			if x.seats[after-1].relay != 0 && !yield(uint32(after-1)) {
+		for _, slot := range x.everOn[relay] {
+			if x.relayOf[slot] != 0 && !yield(uint32(slot)) {
 				return
 			}
 		}
@@ -211,11 +208,10 @@ func (x *raster) mayBeOn(m *Moment, passing []*summary.Set) (slots []uint32) {
 // seat gives a story to a session that is in no totals.
 func (x *raster) seat(slot uint32, m member, hash [2]uint64) {
 	x.total(m, hash, 1)
-	at := &x.seats[slot]
-	if at.relay == 0 && m.relay != noRelay {
-		at.previous, x.newestOn[m.relay] = x.newestOn[m.relay], uint16(slot+1)
+	if x.relayOf[slot] == 0 && m.relay != noRelay {
+		x.everOn[m.relay] = append(x.everOn[m.relay], uint16(slot))
 	}
-	x.storyOf[slot], at.relay = m.story, uint16(m.relay+1)
+	x.storyOf[slot], x.relayOf[slot] = m.story, uint16(m.relay+1)
 }
 
 // total counts a member into the totals, or out of them if n is -1.
@@ -225,7 +221,7 @@ func (x *raster) total(m member, hash [2]uint64, n int32) {
 		return
 	}
 	if int(m.relay) >= len(x.onRelay) {
-		x.onRelay, x.newestOn = lengthened(x.onRelay, int(m.relay)+1), lengthened(x.newestOn, int(m.relay)+1)
+		x.onRelay, x.everOn = lengthened(x.onRelay, int(m.relay)+1), lengthened(x.everOn, int(m.relay)+1)
 	}
 	x.onRelay[m.relay] += uint16(n)
 }
@@ -270,8 +266,8 @@ func (x *raster) unreadAlone(p *Probe) (slots []uint32) {
 }
 
 func (x *raster) bytes() int {
-	const fixed, member, alone, shape = 2560, 6, 24, 8
-	n := fixed + x.legend.bytes() + x.stories.bytes() + x.kept.bytes + member*cap(x.storyOf) + 4*cap(x.onRelay) + cap(x.stale) + alone*cap(x.alone)
+	const fixed, member, relay, alone, shape = 2560, 8, 32, 24, 8
+	n := fixed + x.legend.bytes() + x.stories.bytes() + x.kept.bytes + member*cap(x.storyOf) + relay*cap(x.onRelay) + cap(x.stale) + alone*cap(x.alone)
 	for _, known := range x.sets {
 		if known.mapping != nil {
 			n += shape * (cap(known.views) + cap(known.tracks))
