@@ -155,11 +155,11 @@ func (j *judge) judge(s *story, first uint, found *finding) {
 		return
 	}
 	var hit, onset Ticks
-	status, trails := leftOut, s.trails
+	worst, trails := leftOut, s.trails
 	for i := range a.selectors {
 		ch := &a.selectors[i]
+		class, v := ch.spared, vote(1)<<(ch.spared%8)
 		var t traces
-		class := ch.spared
 		if len(trails) > 0 && trails[0].track.sender() <= ch.sender || a.reported != j.whole || a.moved {
 			if ch.simple && s.subscription != 0 {
 				trails = ch.joinSimply(trails, first, a.reported, &t)
@@ -170,42 +170,35 @@ func (j *judge) judge(s *story, first uint, found *finding) {
 				// Whoever got away sooner was hit for less long, by the same fault.
 				t.watched &= a.stay
 			}
-			class = j.classify(&t)
+			saw := ch.steady
+			if saw.watched != t.watched {
+				saw = j.sightOf(t.watched, ch.unsent)
+			}
+			class, v = j.classify(saw, t.touched, t.heavy, t.sharp, t.starved)
 		}
-		if v := j.voteOf(class, ch.lost, &t); v != 0 {
-			casts = append(casts, castOf(ch.sender, v))
-		}
-		if class == unseen || !ch.lost {
+		if class == unseen {
+			if !ch.lost && (t.quiet&j.Core).Len() >= max(1, j.Need) {
+				casts = append(casts, castOf(ch.sender, 1<<silentCounter))
+			}
 			continue
 		}
-		status, hit = max(status, spared), hit|t.heavy
-		if class >= Later {
-			status, onset = affected, onset|t.sharp
+		casts = append(casts, castOf(ch.sender, v))
+		if ch.lost {
+			// This too has no branch on the class.
+			struck := bit(class >= Later)
+			worst, hit, onset = max(worst, spared+status(struck)), hit|t.heavy, onset|t.sharp&-Ticks(struck)
 		}
 	}
 	j.casts = casts
-	found.hit, found.relay, found.status, found.sequel = hit, a.relay, status, unknownSequel
+	found.hit, found.relay, found.status, found.sequel = hit, a.relay, worst, unknownSequel
 	found.onset, found.sends = uint8(onset.First()), a.sends
 	switch {
-	case status != affected:
+	case worst != affected:
 	case a.moved:
 		found.sequel = moved
 	case a.stay&j.aftermath != 0:
 		found.sequel = stayed
 	}
-}
-
-func (j *judge) voteOf(class Class, lost bool, t *traces) vote {
-	if class == unseen {
-		if !lost && (t.quiet&j.Core).Len() >= max(1, j.Need) {
-			return 1 << silentCounter
-		}
-		return 0
-	}
-	// Over a long episode, nearly everybody loses a stray packet at some time.
-	hit := t.touched & j.Core
-	starved := bit(class >= Grazed) & bit(4*(t.starved&hit).Len() >= max(1, hit.Len()))
-	return 1<<(class%8) | vote(starved)<<starvedCounter
 }
 
 // bit is 1 for true, and compiles without a branch.
@@ -274,24 +267,36 @@ type traces struct {
 	watched Ticks
 	touched Ticks // any sign of loss, light or heavy
 	quiet   Ticks
-	unsent  Ticks // when the sender had nothing to send on any of them
 	heavy   Ticks
 	starved Ticks // the part of touched with packets missing
 	sharp   Ticks // the part of heavy that comes from sharply placed reports
 }
 
-// classify compares a session's traces with the episode.
-func (j *judge) classify(t *traces) Class {
-	seen := t.watched & j.Core
-	if seen == 0 {
-		return unseen
-	}
-	need := max(1, min(j.Need, (seen.Len()+1)/2))
-	heavy, touched := t.heavy.widen(j.Slack)&seen, t.touched.widen(j.Slack)&seen
-	opened := bit(j.Opening&^t.watched|j.Opening&touched != 0) | bit(j.Opening == 0)
-	vouched := t.watched&j.around == j.around || j.vouches(t.watched, t.unsent)
-	return classes[bit(heavy.Len() >= need)*mostlyHit|opened*fromOpening|bit(t.sharp&j.Lead != 0)*hitBefore|
-		bit(vouched)*wouldShow|bit(touched.Len() >= need)*mostlyTouched|bit(touched != 0)*everTouched]
+// sight is all that follows from when a session took in some streams, whatever their signs. Most sessions have the same.
+type sight struct {
+	watched Ticks
+	// need is on how many of the core's ticks it must be hit.
+	need   int
+	traits uint8
+}
+
+// sightOf also takes the ticks on which the sender had nothing to send on any of the streams.
+func (j *judge) sightOf(watched, unsent Ticks) sight {
+	seen := watched & j.Core
+	vouched := seen != 0 && (watched&j.around == j.around || j.vouches(watched, unsent))
+	missedOpening := j.Opening&^watched != 0 || j.Opening == 0
+	return sight{watched, max(1, min(j.Need, (seen.Len()+1)/2)), bit(vouched)*wouldShow | bit(missedOpening)*fromOpening}
+}
+
+// classify compares a session's traces with the episode. The vote holds unless the class is unseen.
+func (j *judge) classify(saw sight, touched, heavy, sharp, starved Ticks) (Class, vote) {
+	// Over a long episode, nearly everybody loses a stray packet at some time.
+	hit, seen := touched&j.Core, saw.watched&j.Core
+	hungry := bit(4*(starved&hit).Len() >= max(1, hit.Len()))
+	heavy, touched = heavy.widen(j.Slack)&seen, touched.widen(j.Slack)&seen
+	class := classes[saw.traits|bit(heavy.Len() >= saw.need)*mostlyHit|bit(j.Opening&touched != 0)*fromOpening|
+		bit(sharp&j.Lead != 0)*hitBefore|bit(touched.Len() >= saw.need)*mostlyTouched|bit(touched != 0)*everTouched]
+	return class, 1<<(class%8) | vote(bit(class >= Grazed)&hungry)<<starvedCounter
 }
 
 // What a class follows from.

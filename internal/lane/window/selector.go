@@ -59,7 +59,8 @@ type selector struct {
 	lost   bool
 	unsent Ticks
 	tracks []watchedTrack
-	// spared is the class of a session that reported throughout, and has no sign on them.
+	// steady is the sight of a session that reported throughout, and spared its class if it has no sign on them.
+	steady sight
 	spared Class
 	// simple says that it has all of the sender's tracks, that the probe vouches for them, and that they count on the same ticks.
 	simple bool
@@ -118,7 +119,8 @@ func (j *judge) selectorOf(tracks []watchedTrack, reported Ticks) selector {
 		ch.unsent, watched = ch.unsent&t.idle, watched|t.ticks&^t.idle
 		ch.simple = ch.simple && t.vouched && t.ticks&^t.idle == ch.tracks[0].ticks&^ch.tracks[0].idle
 	}
-	ch.spared = j.classify(&traces{watched: watched, unsent: ch.unsent})
+	ch.steady = j.sightOf(watched, ch.unsent)
+	ch.spared, _ = j.classify(ch.steady, 0, 0, 0, 0)
 	return ch
 }
 
@@ -132,7 +134,7 @@ func (ch *selector) joinSimply(trails []trail, first uint, reported Ticks, all *
 		}
 	}
 	counted := ch.tracks[0].ticks & reported &^ ch.tracks[0].idle
-	all.watched, all.unsent = counted, ch.unsent
+	all.watched = counted
 	all.touched, all.heavy, all.sharp, all.starved = touched&counted, heavy&counted, sharp&counted, starved&counted
 	return trails
 }
@@ -157,6 +159,6 @@ func (ch *selector) join(trails []trail, first uint, reported Ticks, all *traces
 		}
 		watched, quiet = watched|counted&^silent, quiet|counted&silent
 	}
-	all.watched, all.quiet, all.touched, all.heavy, all.sharp, all.starved, all.unsent = watched, quiet, touched, heavy, sharp, starved, ch.unsent
+	all.watched, all.quiet, all.touched, all.heavy, all.sharp, all.starved = watched, quiet, touched, heavy, sharp, starved
 	return trails
 }
