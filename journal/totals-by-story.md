@@ -102,6 +102,39 @@ A storm of 2,100 tickets on 12,000 viewers in lanes of 4,000 gives the same hash
 - **A column by relay for each of several common fates**, and not only the commonest, seemed sure to pay during a fault. Built and dropped: a storm on 50,000 viewers took 6.72 ms a ticket without it and 6.71 with it.
 - **The cache of 192 MiB** could not hold a third of such a room: a lane's blocks and rasters for five minutes take about 14 MB. It is now a twelfth of a node's memory.
 
+## A second pass over new probes
+
+A new probe took **6 to 9% less** after it, and a whole ticket no less that I could measure. So the [ratio of 7.5](storm-on-a-million.md#the-ratio) stands, though I did not run the million again.
+
+In the last run above, lanes' answers took 48 of 179 CPU-seconds. New counts were 10.4 of those: 6.6 to judge stories, and 3.0 to find the relays of those with an unusual fate. Going through the complainant's relay took 2.1, and new rasters 4.6.
+In a storm on 48,000 viewers and 670 relays, the average new count met 665 stories. Of them 544 had a sign on the ruler, and 376 of those had reported throughout. It listed 799 sessions of 327 stories.
+
+The figures are µs of CPU for a lane, as means of three runs of `go test ./internal/lane/window -bench 'Million|Ticket'`. `Million` asks 62 rasters of 16,384 sessions in turn.
+In alternating runs one binary took from 98 to 152 µs, which hid any gain. So the three ran at once on one core, with the benchmarks patched to read the process's CPU time.
+
+| | before | a list for each relay in place of a chain, and slots picked 64 at a time | and one **sight** for all who reported throughout |
+| --- | --- | --- | --- |
+| a new probe of private trouble | 148 | 137 | 135 |
+| a new probe of a shared fault | 520 | 514 | 488 |
+| the same probe again | 7.6 | 7.1 | 7.2, so no sure gain |
+| no raster, shared and private, on 3,000 sessions | 1,164, 320 | | 1,122, 320 |
+
+A sight is the part of a class that follows from when a session watched: its threshold, and whether its reports vouch for the episode.
+
+In three pairs of `bench/peers --only storm --viewers 48000 --storm-relays 670 --storm-rate 1000 --storm-beside 0`, answers from rasters took 0.67 s of the profile before and 0.55 s after.
+A ticket took 6.03 and 6.01 ms, as four lanes are a small part of it. The hashes were equal, and so were the answers to 60,000 random probes.
+
+I had expected more of the judge. Its profile is flat, and its dearest line has about a twentieth of it.
+
+| not done | why not |
+| --- | --- |
+| joining a sender's tracks in a probe with no raster | A trial that always joined them took 1,064 and 313 µs, which is 5% and 2% less. The scan is also what the tests hold joined rasters to. Over two fifths of such a probe is loading intervals |
+| an index of the sessions with waiting reports | `Lane.WaitingWindows` goes through every seat while any report waits, but it has no sample in that run's profile |
+| keeping a raster over a seal | It would save at most those 4.6 s, and I estimate half. The shard would have to tell which open set became which block, and a mistake there gives wrong answers |
+
+Next I would take two costs outside the probes: reading sessions' reports from blocks (11.7 s of that run), and adding up and encoding grids (7.3 s). Then I would keep rasters over seals, and lay their members out by relay, so that a count needs no second look and no sort.
+All of these together would not bring the ratio to 2.
+
 ## What is left
 
 A raster is still made again after each seal near its time. Lanes of over 16,384 sessions get none.
