@@ -154,6 +154,7 @@ Most changes only follow a new signature. These are the ones that change what pa
 | --- | --- | --- |
 | `TestALostRegionHoldsUpOnlyFirstFinalsAndOnlyForAnElection` | A first final that is asked within 1.2 s of the loss may get 503. It used to be answered within 3 s | This is a real narrowing of the product, which now keeps the 2 s and gives up "no 503". The test accepts only the refusal that says so. It had also stopped checking the side in that time. It does again, and each such ticket's repeat must be answered |
 | the fault checker's oracle | A verdict that reads a control may match any of some choices of the votes that were in flight | The old oracle knew only the fleet's rooms, so it was wrong for controls. With no vote in doubt there is one choice, and every second's totals are now held to the clients' reports, which is stricter. A fleet may be `inconclusive` only by one rule, and only if the reports show other relays failing |
+| the same oracle | A provisional verdict that says that other rooms were out of reach may differ from `diagnose` | The contract allows that. It must still be just what the rules give with such a gap, and no other status may have one |
 | the fault run's `recovers` | For two minutes after a node is retired, the allowance may pause for its gateway | That is the documented lapse. Meanwhile no shard may miss a gateway that runs, and afterwards the old check holds |
 | the Raft simulation's read check | A read index need not cover what only a learner has applied | Sound, as `Reach` refuses on a learner. What a learner has applied counts as shown once it is one no longer, and the check for lost commands still counts learners |
 | the comparison of two paces | A cohort's incident that was planted need not also exist without gathering | That was already so for relays and senders. Such an incident is true |
