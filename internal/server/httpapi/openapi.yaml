@@ -159,6 +159,7 @@ paths:
           headers:
             Freezeframe-Digest: {description: The verdict's digest., required: true, schema: {type: string}}
             Freezeframe-Status: {description: The verdict's status., required: true, schema: {type: string}}
+            Freezeframe-Other-Rooms-Missing: {description: Whether the provisional verdict went without other rooms that were out of reach., required: true, schema: {type: string}}
           content: {text/csv: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/rooms/{room}/issued:

@@ -99,7 +99,11 @@ func (c *checker) digest(e *record.Event, onTime, all, beforeUpgrade string) {
 	if v.Status == "final" && r.fleet == "" {
 		c.hold(SameAsOffline, v.Digest == onTime, e, "%+v is final with the digest %s, and diagnose gives %q on what was on time", q, v.Digest, onTime)
 	}
-	if complete && (r.fleet == "" || othersComplete && v.Status != "provisional") {
+	c.hold(Whole, !v.Gap || v.Status == "provisional", e, "%+v is %s, though other rooms were out of reach", q, v.Status)
+	if complete && v.Gap && r.fleet == "" && c.binaryOf(e) == c.Binary {
+		c.Counts["verdicts held against the rules with other rooms out of reach"]++
+		c.hold(SameAsOffline, v.Digest == all || c.gapExplains(r, e), e, "%+v has the digest %s, which the rules give neither with other rooms nor without", q, v.Digest)
+	} else if complete && (r.fleet == "" || othersComplete && v.Status != "provisional") {
 		c.hold(SameAsOffline, v.Digest == all || r.fleet != "" && c.controlExplains(r, e), e, "%+v has the digest %s, and diagnose gives %q", q, v.Digest, all)
 	}
 	c.hold(FinalStands, v.Status != "final" || !mustBeLate, e, "%+v is final though it reads something late", q)

@@ -27,7 +27,7 @@ type quiet struct {
 }
 
 func (h *history) quietAt(r *room, e *record.Event) (quiet, bool) {
-	q, still := quiet{e, 0, never}, !e.Verdict.Gap
+	q, still := quiet{e, 0, never}, !e.Verdict.Gap || e.Kind == record.Witnesses
 	// What was acknowledged within lag before the question is still in flight.
 	see := func(d delivery, at, lag int64) {
 		switch {
@@ -64,7 +64,7 @@ func (c *checker) replayable(r *room, e *record.Event) bool {
 	switch {
 	case e.Kind == record.Ticket:
 		return c.binaryOf(e) == c.Binary
-	case e.Kind == record.Witnesses && r.fleet != "": // nothing says whether other rooms were out of reach
+	case e.Kind == record.Witnesses && r.fleet != "": // nothing says which of the other rooms were out of reach
 		return false
 	}
 	// A timeline's episodes look further back than its span, at what may have expired.
@@ -121,6 +121,9 @@ func (c *checker) replay(r *room, found func(e *record.Event, fault string)) err
 			}
 		}
 		fault := oracle.faultOf(q.Event)
+		if fault != "" && q.Verdict.Gap && c.gapExplains(r, q.Event) {
+			fault = ""
+		}
 		found(q.Event, fault)
 		if fault != "" {
 			faults++

@@ -52,6 +52,7 @@ func call(ctx context.Context, via *http.Client, e *record.Event, patience time.
 		return
 	}
 	e.Verdict.Digest = response.Header.Get("Freezeframe-Digest")
+	e.Verdict.Gap = response.Header.Get("Freezeframe-Other-Rooms-Missing") == "true"
 	if e.Status = response.StatusCode; e.Status/100 == 2 {
 		e.Status = http.StatusOK
 	}
