@@ -45,7 +45,7 @@ func (r *room) halfUnnamed(e *record.Event) bool {
 		}
 	}
 	erasure := r.nameErasure(e)
-	return sessions > 1 && erasure.mayShow(e) && !erasure.mustShow(e)
+	return e.Kind == record.Ticket && e.Text != "" && sessions > 1 && erasure.mayShow(e) && !erasure.mustShow(e)
 }
 
 // mayHaveExpired reports whether a time can have been past retention during a call.
