@@ -1,6 +1,6 @@
 # An absent track is not one that was switched off, and a zero is not always a count
 
-The crash in a pause, left open below, is settled in [Faults that only look like a choice](like-a-choice.md).
+The crash in a pause, left open below, is settled in [Faults that only look like a choice](bugs/like-a-choice.md).
 
 ## Absent tracks
 

@@ -29,7 +29,7 @@ Names never go to the archive, because Apply reads rosters, and Apply must not w
 ## Two clusters on one archive
 
 A restored cluster has to read the old one's packs, and in the end to expire and erase them. But a restore is more often a drill beside the live cluster, and a drill that erased a room would erase it for real.
-Each folder has an `owner` object that names one cluster. The same object tells a node that [its mount is gone](archive-gone.md), where an empty directory would look like an empty archive.
+Each folder has an `owner` object that names one cluster. The same object tells a node that [its mount is gone](bugs/archive-gone.md), where an empty directory would look like an empty archive.
 
 | who changes the owner | why not |
 | --- | --- |

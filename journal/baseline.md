@@ -1,10 +1,10 @@
 # The baseline, and what the speed work bought
 
-The tag `baseline` is `6d99d84`: the whole system and its benchmark, before the work on speed.
+The `baseline` is commit `6d99d84`: the whole system and its benchmark, before the work on speed.
 
 ## First figures
 
-These were taken at `814e28b`, four commits before the tag, on a shared 32-core machine that was busy with other work.
+These were taken at `814e28b`, four commits before it, on a shared 32-core machine that was busy with other work.
 
 ```sh
 freezeframe bench --participants 50000 --keynote 20000 --duration 40s

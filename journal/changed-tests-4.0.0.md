@@ -165,7 +165,7 @@ Most changes only follow a new signature. These are the ones that change what pa
 
 ### Tests that are as strict
 
-- **`TestARightVouchDeletesNoHistoryBeforeItIsReplaced`** has the same checks, and only makes its premise true. A copy whose history is ahead of its log is set aside, [which loses nothing](right-vouch-deletes.md).
+- **`TestARightVouchDeletesNoHistoryBeforeItIsReplaced`** has the same checks, and only makes its premise true. A copy whose history is ahead of its log is set aside, [which loses nothing](bugs/right-vouch-deletes.md).
 - **`TestAnErasedNameDoesNotComeBackAsAnEarlierFinal`** still puts the erasure between the verdict and its note, and now also fails if no note was sent.
 - **The benchmark's outcome `unproven`** was counted as `wrong`. It is still a miss, and so an endless wait. To compare with an earlier release, add the two.
 - **The benchmark's prompt acks** leave out a report whose making the generator had put off. That is fair: the delay was the generator's, and a report that waits because the service is away still counts. But 4fa18b13 dropped the line that notes the delay, so runs from then until this entry counted those reports again, and their prompt acks look worse than they were.

@@ -72,7 +72,7 @@ We had put that down to the ageing keynote's lanes and departed sessions. Heap p
 
 A backfill of an hour is no stand-in for age. It makes blocks that each span many minutes, and their profile is another one.
 
-With rasters and the wait for the usual copies (`27da619`), one run on a quiet machine. From minute 10 to 30 the three nodes went from 1.72 to 2.07 cores by their profiles, and their live heaps from 1,307 to 1,809 MB:
+With rasters and the wait for the usual copies (`27da619`†), one run on a quiet machine. From minute 10 to 30 the three nodes went from 1.72 to 2.07 cores by their profiles, and their live heaps from 1,307 to 1,809 MB:
 
 | growth | MB | |
 | --- | --- | --- |
@@ -86,9 +86,11 @@ About a third of the added CPU is the lanes' answers. Half of the tickets are ab
 
 | weighed | |
 | --- | --- |
-| Rasters only for pages that are asked about often | built (`3aa08ce`) |
-| Rasters that need no stored windows, so that an eviction costs no raster | built (`4cca9c0`), after that run began |
+| Rasters only for pages that are asked about often | built (`3aa08ce`†) |
+| Rasters that need no stored windows, so that an eviction costs no raster | built (`4cca9c0`†), after that run began |
 | Caches small enough to be full by minute 10 | not tried. It would move the growth from memory to CPU, and the departed alone pass 5% |
 | Shedding the departed of a lane that is asked about | not built: any ticket may name one of them, and each lists the first witnesses of its time by id |
 
 So both targets are missed. What bounds the growth is the caches' 192 MB a node, and the room's end.
+
+† This commit is not in the repository. [Its work](README.md#commits) lies between `8c148cd` and `28747115`.

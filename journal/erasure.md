@@ -1,5 +1,7 @@
 # Erasure, expiry, and downloads that were cut off
 
+What this says of `erase again` is superseded by [numbered erasures](numbered-erasures.md).
+
 ## The `left_at` call
 
 On 1.0.0, erasing a room and then making the documented `left_at` call brought the room back, with the name: that call is a whole registration, and the backend does not know of the erasure.
@@ -24,7 +26,7 @@ The cluster that knows of the later erasures is usually gone by the time of a re
 So `erase again` reads audit logs. It takes the backup too, for its time: an erasure from before it must not be repeated, as the id may have been used again since.
 
 At first a repeat was an ordinary erasure, so a second run erased an id that had been used again. Now it carries the first one's time.
-The [later meeting](erase-again-late.md) in a restored room needed more.
+The [later meeting](bugs/erase-again-late.md) in a restored room needed more.
 A tombstone that is as late shows that a room's erasure has been repeated, but not that the id was used again before the first run, so the room's own age counts too.
 For names a tombstone is not enough either: `erase person` finds rooms that the person has entered since, and a run may break off between lanes. So each lane blanks only the sessions that had joined by then.
 The cost is a session that was registered before the erasure with a `joined_at` after it, whose name a repeat leaves.

@@ -266,8 +266,8 @@ The release check is seven runs side by side, which between them hold every kind
 
 | commit | seeds | faults | reports recorded, and in floods | verdicts | broken |
 | --- | --- | --- | --- | --- | --- |
-| `fb6074d` | 201 to 207 | 110 | 2,582,910 and 2,751,800 | 174,334 | **`incidents` once, and `overload` 89 times** |
-| `6ef5c25` | 204, 205, 211 to 213, 216, 217 | 110 | 2,797,382 and 4,093,000 | 174,924 | nothing |
+| `fb6074d`† | 201 to 207 | 110 | 2,582,910 and 2,751,800 | 174,334 | **`incidents` once, and `overload` 89 times** |
+| `6ef5c25`† | 204, 205, 211 to 213, 216, 217 | 110 | 2,797,382 and 4,093,000 | 174,924 | nothing |
 
 The machine was less busy in the second. Of the 41 mutants, 40 were each caught once, on the code of one to two hours before. `shed-reports-acknowledged` was not run again.
 
@@ -280,8 +280,8 @@ Whether a liar can outvote honest witnesses, and how often a provisional verdict
 
 ## The timed checks need their cores
 
-Seeds 301 to 307 ran on `9069d53` on 12 cores in all, beside the race detector's tests, at a load average over 55. Four broke a timed check: 503s and 429s where a ticket should have been prompt, or service normal again.
-No check of data or verdicts broke. The same four seeds broke nothing on an idle machine, on `5b65241`. The 503s have the words of [the large run's open fault](large-runs.md#what-they-found), so seed 302 on too few cores may be a cheap way to study it.
+Seeds 301 to 307 ran on `9069d53`† on 12 cores in all, beside the race detector's tests, at a load average over 55. Four broke a timed check: 503s and 429s where a ticket should have been prompt, or service normal again.
+No check of data or verdicts broke. The same four seeds broke nothing on an idle machine, on `5b65241`†. The 503s have the words of [the large run's open fault](large-runs.md#what-they-found), so seed 302 on too few cores may be a cheap way to study it.
 
 ## The mutants on 3.1.0
 
@@ -293,3 +293,5 @@ One run of all 49, with seed 44 and eight at a time, was stopped after 15 minute
 | `fsync-error-ignored` | broke `clients` and `recovers`, and not `durable` |
 | `shard-of-people-skipped` | broke nothing. None of the 20 rooms that were searched had its home on the skipped shard |
 | `stale-disk-votes`, `vouch-ignored`, `webhook-tried-once` | had not finished |
+
+† This commit is not in the repository. [Its work](README.md#commits) lies between `8c148cd` and `28747115`.

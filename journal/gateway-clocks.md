@@ -69,7 +69,7 @@ A slow registration is not told of until it is 7 s old, so distant regions cause
 ### Last reports
 
 Dropped `seq`s at the end counted for the run's mean interval, which a sleep stretches. The newest report's own interval now bounds that.
-A `left_at` at the very millisecond of a report's placed end [used to settle a session](shortest-last-report.md). It no longer does, unless the reports surely reach it. A crash with such a `left_at` now costs one allowance, which is time and not a right answer.
+A `left_at` at the very millisecond of a report's placed end [used to settle a session](bugs/shortest-last-report.md). It no longer does, unless the reports surely reach it. A crash with such a `left_at` now costs one allowance, which is time and not a right answer.
 
 ## What it costs
 

@@ -5,7 +5,7 @@
 Three nodes that restarted before their volumes were mounted founded a new cluster. It was ready, called saved rooms unknown, and acknowledged reports that vanished with the mount. The Go client ended its session there, `backup` replaced the good file, and a `--restore` left on the command line served an erased name.
 Removed founders that came back empty did the same beside the real cluster, and took an edge with them.
 
-[An earlier entry](founders-of-a-grown-cluster.md) had already shown that no rule can mend this: a first start and a lost disk give a node the same flags, files and messages. It turned down a command because deployments would need a new step. That was the wrong trade. What it built instead was a wait of 1.2 s, a file beside the directory that the shipped systemd unit could not write, and five rows of cases for `--restore`.
+[An earlier entry](bugs/founders-of-a-grown-cluster.md) had already shown that no rule can mend this: a first start and a lost disk give a node the same flags, files and messages. It turned down a command because deployments would need a new step. That was the wrong trade. What it built instead was a wait of 1.2 s, a file beside the directory that the shipped systemd unit could not write, and five rows of cases for `--restore`.
 
 ## Options
 
@@ -37,7 +37,7 @@ An operator can still run `init` by mistake, so its harm is bounded too.
 
 ## A wrong guess
 
-`DIR.peers` seemed to serve only founding. It also told a lone founder, on a disk from before it was joined, [whom to ask](old-founder.md) for a later map. Away from loopback the command line does that, and the refusal of the first joiner that makes sure of it has stayed.
+`DIR.peers` seemed to serve only founding. It also told a lone founder, on a disk from before it was joined, [whom to ask](bugs/old-founder.md) for a later map. Away from loopback the command line does that, and the refusal of the first joiner that makes sure of it has stayed.
 Loopback was first left exempt, so that `up --nodes 1` could grow with no restart. That kept a loss: on its old disk such a founder acknowledged alone. Nothing on that disk can show that it is old, and waiting to be polled fails while the others are down.
 So the refusal now holds on every address. It costs one restart, which the refusal spells out.
 

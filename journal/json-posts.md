@@ -85,15 +85,17 @@ From a connection's second post in a row, the listener now takes it over. It rea
 
 | option | a live post at the edge, two runs side by side | |
 | --- | --- | --- |
-| `net/http` (`0c5cc6e`) | 73 and 77 µs | |
+| `net/http` (`0c5cc6e`†) | 73 and 77 µs | |
 | `fasthttp` | not built | It would serve every route or none, and the streams and exports need `net/http` |
 | the loop, with `http.ReadRequest` | not built | A request that it has read cannot be handed back |
-| **the loop, with a reader of plain heads** (`714fd7b`) | 57 and 61 µs | 350 lines. A fuzz test holds that `net/http` reads whatever it takes in the same way |
+| **the loop, with a reader of plain heads** (`714fd7b`†) | 57 and 61 µs | 350 lines. A fuzz test holds that `net/http` reads whatever it takes in the same way |
 
 That is `freezeframe bench --json-reports --participants 12000`. I expected half, and got a fifth. In a flood it saves only 5 µs of 48, as the rest is the kernel and cache misses.
-Only a slow post is [watched for its client's leaving](post-outlives-client.md).
+Only a slow post is [watched for its client's leaving](bugs/post-outlives-client.md).
 
 ## What is left
 
 Registration was measured and left alone. On a busy machine 10,000 sessions in a call took 75 to 87 ms, of which the handler is an eighth, and 93 to 99 at `f6c4168`, probably for a busy log's longer pauses. Single joins reached 21,000 a second from 512 clients,
 and 3,000 a second waited 7 ms at the median and 14 at p99, for 830 µs of CPU each, as each is an entry. Merging a room's concurrent joins would pay only far above a keynote's thousand a second.
+
+† This commit is not in the repository. [Its work](README.md#commits) lies between `8c148cd` and `28747115`.

@@ -4,14 +4,14 @@
 
 | run | code |
 | --- | --- |
-| the peak with faults on the usual hosts, 7 generators of 16 | `8c3a1cc`, before spare threads |
-| the peak for 80 s, at the server's pace and at one a message | `ac057ef`, `27da619` |
-| an hour with churn | `27da619` |
-| 6 million packed, for four minutes and for one | `5b96fad`, `bfa0cfc` |
-| the long cuts, and the wide mix on the usual hosts | `bfa0cfc` |
+| the peak with faults on the usual hosts, 7 generators of 16 | `8c3a1cc`†, before spare threads |
+| the peak for 80 s, at the server's pace and at one a message | `ac057ef`†, `27da619`† |
+| an hour with churn | `27da619`† |
+| 6 million packed, for four minutes and for one | `5b96fad`†, `bfa0cfc`† |
+| the long cuts, and the wide mix on the usual hosts | `bfa0cfc`† |
 | against 1.0.0 | "Give a node that is catching up the slack of its traffic too" |
-| five calm minutes | `dafe6a5` |
-| the peak with faults, and both runs of 6 million with real connections | `fb6074d` |
+| five calm minutes | `dafe6a5`† |
+| the peak with faults, and both runs of 6 million with real connections | `fb6074d`† |
 | the wide mix with faults | "Keep the heap within the machine's memory" |
 
 ## What they found
@@ -19,7 +19,7 @@
 **A copy that was catching up won elections.** The wide mix on the usual hosts had a pause 50 s after a restart, and 158 of 14,167 tickets were refused. [The cause](elections.md#elections-with-no-fault) was mended,
 and the later runs put the kill last.
 
-**Three nodes were killed for want of memory.** The first wide run on `fb6074d` was overloaded for six minutes. The live heap reached about 16 GB, the collector let it double, and only a container's limit was heeded.
+**Three nodes were killed for want of memory.** The first wide run on `fb6074d`† was overloaded for six minutes. The live heap reached about 16 GB, the collector let it double, and only a container's limit was heeded.
 106 million reports were unacknowledged at the end. Go's limit now follows the machine's memory too. In the same overload the nodes then stayed at 28 GiB.
 Of a live heap of 13 GB, 8 were unsealed reports: a shard may hold twice its usual bytes, and as much again in a seal. That bound does not follow the machine's memory, so the same overload would not fit in 16 GiB.
 
@@ -40,15 +40,15 @@ and at that size other rooms share its id and vouch for it.
 ## After the runs
 
 Reading for the 503s found one fault. A copy whose log is far behind has applied all that it has, so it counted as prompt, and a read went to the other follower without waiting for the leader's answer.
-`9069d53` mends that. It has a unit test, and whether it was the cause is not known.
+`9069d53`† mends that. It has a unit test, and whether it was the cause is not known.
 
-The overload trial's two whole runs are from `fb6074d` and `6ef5c25`. A `quarter` on `93548a8` failed at 81% of the best rate, while the whole test suite ran on the other cores.
-The next profile had 8% of the core in converting pages, which was then mended (`0175a9c`).
+The overload trial's two whole runs are from `fb6074d`† and `6ef5c25`†. A `quarter` on `93548a8`† failed at 81% of the best rate, while the whole test suite ran on the other cores.
+The next profile had 8% of the core in converting pages, which was then mended (`0175a9c`†).
 
-The comparison at 200,000 participants is `3c7ca7c` against `fb6074d`. Its limit on exports left out the keynote, so each run ended with "1 checks could not be made", and 186 other digests were equal.
+The comparison at 200,000 participants is `3c7ca7c` against `fb6074d`†. Its limit on exports left out the keynote, so each run ended with "1 checks could not be made", and 186 other digests were equal.
 With every check made, in three alternating runs:
 
-| | `6d99d84`, the baseline | `6ef5c25` |
+| | `6d99d84`, the baseline | `6ef5c25`† |
 | --- | --- | --- |
 | µs a report | 96.6, 85.3, 86.8 | 24.5, 21.4, 23.3 |
 | tickets' p99, ms | 1,135 of 2,500 refused; 258; 266 | 45, 31, 37 |
@@ -161,3 +161,5 @@ With `--participants 200000 --keynote 60000 --seed 77 --ramp 20s --warmup 15s --
 | tickets' p50 and p99, ms | 17 to 18, and 39 to 58 | 9, and 31 to 37 |
 | prompt acks' and registrations' p99, ms | 393 to 399, and 123 to 131 | 352 to 354, and 80 to 84 |
 | memory in GiB, and history in bytes a report | 5.8 to 5.9, and 5.9 | 6.8 to 6.9, and 6.9 to 7.1 |
+
+† This commit is not in the repository. [Its work](README.md#commits) lies between `8c148cd` and `28747115`.

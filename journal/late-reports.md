@@ -40,7 +40,7 @@ Dropping the second row's inference altogether would be cleaner. I kept it, beca
 
 I mended the misses of one range of seeds and then graded the next. Single rooms under a backlog went to 1.3 in 10,000 on the seeds that I had read, and were 3.9 on the next. The calm fleets were 3.3, then 6.3, and after more work 13 on a third range, where one room made a third of them.
 A ticket is asked up to seven times, and a room has several, so one wrong room is 5 to 20 verdicts. The target of 1 in 10,000 is about one such room in 5,000. What is left is mostly wrong in the end too: a person's own fault that starts and ends with their relay's.
-On the seeds from 9,600,000, whose misses I did not read, with the rules from before this page (`a85a292`) and after:
+On the seeds from 9,600,000, whose misses I did not read, with the rules from before this page (`a85a292`†) and after:
 
 | | before | after |
 | --- | --- | --- |
@@ -73,3 +73,5 @@ Clients of 1.0.0 have no such count. Their round trips would go stale too, but t
 
 Counting a slide show's viewers needed a new field in the probe, and old lanes made the ticket fail. The counts were in their answers all along, by class. Which of the listed witnesses were hit comes from naming them in a second probe, which any release answers.
 The digest's sum of witnesses is that of the ordinary probe, so for a slide show it covers who was compared, and the count covers how many were hit.
+
+† This commit is not in the repository. [Its work](README.md#commits) lies between `8c148cd` and `28747115`.

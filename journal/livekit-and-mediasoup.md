@@ -1,6 +1,6 @@
 # One call for LiveKit and mediasoup
 
-The camera that never restarts, left open below, is settled in [Faults that only look like a choice](like-a-choice.md).
+The camera that never restarts, left open below, is settled in [Faults that only look like a choice](bugs/like-a-choice.md).
 
 **The problem.** An adopter on LiveKit had to write some 35 lines against private fields. The obvious version of them is wrong in ways that show only in a fault.
 
@@ -22,7 +22,7 @@ The camera that never restarts, left open below, is settled in [Faults that only
 
 **A reconnect is no mute.** We had not expected this one. A closed connection whose tracks have stopped counts as hanging up, and LiveKit restarts the camera as it reconnects. The label `reconnects` turns that reading off.
 
-**Dynacast is not `muted`.** The glue said that it was. But inactive encodings are already reported as [a limit](halted-encodings.md), and the trial shows that this gives no episode while nobody watches. A mute would also excuse the freeze of somebody who does. Only a codec that another has replaced is called muted, so that its twin is the one reported.
+**Dynacast is not `muted`.** The glue said that it was. But inactive encodings are already reported as [a limit](bugs/halted-encodings.md), and the trial shows that this gives no episode while nobody watches. A mute would also excuse the freeze of somebody who does. Only a codec that another has replaced is called muted, so that its twin is the one reported.
 
 **No peer dependency.** An exact optional peer would make npm refuse every app that has another version and uses only `Session`. The versions are pinned in the tests and named in the docs and in the error.
 

@@ -39,7 +39,7 @@ Three nodes made about 90 rounds a second at the peak's rate, and up to 570 on a
 | --- | --- |
 | a pause of 64 ms in place of 32 | Not built. An entry waits for its leader's pause and then for a follower's, so a registration would take twice as long |
 | a follower that writes as soon as it gets entries | Not built. It has two leaders or more, and so would write three times as often |
-| **all nodes send on one beat of the wall clock, and write 8 ms later** | chosen (`63d849f9`). An entry waits for one beat, so half as many rounds delay it about as much as before |
+| **all nodes send on one beat of the wall clock, and write 8 ms later** | chosen (`3b75beb4`). An entry waits for one beat, so half as many rounds delay it about as much as before |
 
 Gateways send their rounds just ahead of a beat, each on one of its own choosing, so reports do not wait for it at all. An entry counts as 3 KiB more towards a log's being busy, which brings in the thin loads.
 A log that is not busy writes within 4 to 16 ms, and a caller who asks for an fsync of its own gets one as before.
@@ -74,12 +74,12 @@ On 12 nodes 40 edges still cost the nodes 23% more than 4 do, where it was 51%. 
 ## Coverage, when every session owes
 
 A client that gathers ten reports nearly always owes some. Each ticket on the keynote then read two cache lines of all 60,000 sessions, and listed those that were awaited.
-Now a large lane keeps 16 bytes for each debtor until it next changes, and the awaited are a set of bits (`2d55d349`). The beat helps, as a lane changes 16 times a second and is asked about 70 times.
+Now a large lane keeps 16 bytes for each debtor until it next changes, and the awaited are a set of bits (`5448b8d4`). The beat helps, as a lane changes 16 times a second and is asked about 70 times.
 In the same two runs, counting debts went from 0.48 to 0.23 µs a report. Sums that `Apply` keeps up to date would make it nothing, but would cost each report on three copies, in rooms that nobody asks about.
 
 ## Both, on a quiet machine
 
-`2b08154e` against `2d55d349`, in three alternating runs on 32 cores of an AMD EPYC. The load is the first section's at the default pace, with a warm-up of 5 s.
+`2b08154e` against `5448b8d4`, in three alternating runs on 32 cores of an AMD EPYC. The load is the first section's at the default pace, with a warm-up of 5 s.
 
 | | before | after |
 | --- | --- | --- |

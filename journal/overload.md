@@ -156,10 +156,10 @@ The rows add up. The machine was busy on its other cores, and the capacity that 
 | | posts saved a second | of capacity | offered, times accepted |
 | --- | --- | --- | --- |
 | as it was | 8,200 to 8,600 | 61, 64, 67% | 2.9 to 3.0, which is too few |
-| a late report's votes need no lock and no maps (`aae1212`) | 9,300 | 85%, of a low capacity | 2.8 |
-| refused connections are read in batches, a body in one piece, and 2.7 refusals a post (`0c5cc6e`) | 9,600, 10,000 | 72, 86% | 3.3 |
-| [a loop of our own](json-posts.md#a-loop-for-plain-posts) in place of `net/http`'s (`714fd7b`) | 10,300, 13,200 | 71, 72, 93% | 3.3 to 3.4 |
-| **incidents that are over wait for the end of an overload** (`e1d9e0d`) | 11,500 to 12,900 | 79, 84, 91% | 3.3 to 3.4 |
+| a late report's votes need no lock and no maps (`aae1212`†) | 9,300 | 85%, of a low capacity | 2.8 |
+| refused connections are read in batches, a body in one piece, and 2.7 refusals a post (`0c5cc6e`†) | 9,600, 10,000 | 72, 86% | 3.3 |
+| [a loop of our own](json-posts.md#a-loop-for-plain-posts) in place of `net/http`'s (`714fd7b`†) | 10,300, 13,200 | 71, 72, 93% | 3.3 to 3.4 |
+| **incidents that are over wait for the end of an overload** (`e1d9e0d`†) | 11,500 to 12,900 | 79, 84, 91% | 3.3 to 3.4 |
 
 Clients go round the nodes, so they gather at the slowest, and its pace sets what all are offered. That was the node that watches for incidents, which judged the same old minutes again as their reports came.
 It is also why 2.2 refusals a post gave less than three times: the quicker nodes refuse fewer. 512 turns with 2.5 refusals kept the ratio too, and left more of the cores idle: 67 to 76%.
@@ -195,3 +195,5 @@ In the wide run, at least 92 of the checks afterwards got no verdict to compare 
 | memory, GiB | 6.0 | 6.7 | 8.2 | 6.4 |
 
 So a calm cluster costs what 1.0.0 did. In each run of `55ae813` at least one of 30 viewers had no right verdict within 20 s.
+
+† This commit is not in the repository. [Its work](README.md#commits) lies between `8c148cd` and `28747115`.

@@ -1,6 +1,6 @@
-Superseded by [waking.md](waking.md): the pace is now 10 by default.
-
 # Sending each second, or at a pace that the server sets
+
+Superseded by [waking.md](waking.md): the pace is now 10 by default.
 
 ## The problem
 

@@ -19,8 +19,8 @@ One that overlapped a room-wide fault took 930 µs, for 45,000 to 66,000 marks. 
 | Judge a sample of a large room, chosen by hash | not built. It alone makes the cost independent of the room, but the counts in a verdict would be estimates |
 | Bit-sliced columns, 64 sessions a word | not built. A word then needs a loop over 50 ticks, where a session's ticks are one word now, so by a count of operations it gains nothing |
 | Snapshots of the open set, more often | not built. Each would drop all that was worked out from the one before |
-| **A raster of each stretch of time, which follows the lane** | chosen (`e353b3b`) |
-| **and groups of its stories** | chosen (`e61457a`) |
+| **A raster of each stretch of time, which follows the lane** | chosen (`e353b3b`†) |
+| **and groups of its stories** | chosen (`e61457a`†) |
 
 ## How it works
 
@@ -68,7 +68,7 @@ At first a pass that only found its blocks missing counted too, and the second t
 
 ## Results
 
-`go run ./bench/peers --only storm`, with `8c148cd` and the code of `4cca9c0` side by side on a machine with three runnable threads for each core. Seeds 2, 3 and 4, which I had not tuned on, in ms of CPU a ticket.
+`go run ./bench/peers --only storm`, with `8c148cd` and the code of `4cca9c0`† side by side on a machine with three runnable threads for each core. Seeds 2, 3 and 4, which I had not tuned on, in ms of CPU a ticket.
 The later code also asks fewer probes, and one more grid, so its findings differ. Each storm begins with empty caches.
 
 | | before | after |
@@ -104,3 +104,5 @@ I took execution traces of one node on virtual machines, and timed each wait of 
   Even the read index, which is no work, took 7. A ticket has three or four such steps, and one that names several people or blames a relay up to nine.
 
 Sending the first question together with the read index would save one step. I did not build it: at 450 entries a second, some shard's copy would nearly always turn out to be an entry short, and be asked again.
+
+† This commit is not in the repository. [Its work](README.md#commits) lies between `8c148cd` and `28747115`.

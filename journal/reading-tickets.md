@@ -1,6 +1,6 @@
-Its guards for the time, the day, the zone and the room are superseded by [weighing the readings](weighing-readings.md).
-
 # Free text is settled by the room, not by the parser
+
+Its guards for the time, the day, the zone and the room are superseded by [weighing the readings](weighing-readings.md).
 
 ## The problem
 
@@ -167,8 +167,8 @@ Each score is right, needless question, **misread**. All sets are model-written 
 
 | option | commit | what happened |
 | --- | --- | --- |
-| Lists of suspicious words | f1917d0 | No misreading in 480 unseen ordinary tickets, but 7 in 160 unseen hard ones |
-| Closed lists only: every word of the time's clause, and of a ticket with no day, must be a listed one | 4cf1eba | With the old checks removed and no tuning it had 1,103, 103, **4** on the 1,210 that those were fitted to. But it asked back 20% of unseen ordinary mail, and more with each set. People have endless words for a freeze |
+| Lists of suspicious words | f1917d0† | No misreading in 480 unseen ordinary tickets, but 7 in 160 unseen hard ones |
+| Closed lists only: every word of the time's clause, and of a ticket with no day, must be a listed one | 4cf1eba† | With the old checks removed and no tuning it had 1,103, 103, **4** on the 1,210 that those were fitted to. But it asked back 20% of unseen ordinary mail, and more with each set. People have endless words for a freeze |
 | **Closed lists for grammar, and an open class of nouns** | | chosen. As few questions on ordinary mail as before, and no misreading in the unseen sets |
 
 The chosen rules ask what could be the rival reading. Another verb or a preposition can take a time from the trouble, and a noun cannot. A correction or a qualifier
@@ -227,7 +227,7 @@ Of the 442 questions on tickets that have a right reading, 430 offer it, and 164
 
 ## Blind scores
 
-Sets 5, 6 and 11 stayed closed until the design was finished (43c9f7e), so these are its only blind scores. They are model-written and model-labelled.
+Sets 5, 6 and 11 stayed closed until the design was finished (43c9f7e†), so these are its only blind scores. They are model-written and model-labelled.
 Each is right, needless question, **misread**.
 
 | set of 80 | lists of suspicious words | the finished design | after the changes below, no longer blind |
@@ -259,7 +259,7 @@ The cost is in new needless questions, on the 640 ordinary tickets of sets 1 to 
 
 The earlier guess, that phone numbers would cost more than they save, was wrong for these sets. But only 6 of the 640 have an international number, so real mail will pay more.
 The third option passes on these figures too, but it has no second reading to compare, and the words that it asked about were "Buyer", "Payroll", "Acme" and the like, never a town.
-It would ask about most signatures that name a firm, if the meeting is over an hour long. [A narrower rule](said-in-passing.md) asks about lone words, and area codes tell the zones of +1 apart.
+It would ask about most signatures that name a firm, if the meeting is over an hour long. [A narrower rule](bugs/said-in-passing.md) asks about lone words, and area codes tell the zones of +1 apart.
 
 ## Needless questions
 
@@ -270,3 +270,5 @@ The 23 in sets 5 and 6 have about as many causes, and no common kind. Eight went
 Near misses were then written for the looser rules (`neighbours.jsonl`), and three rules misread them: "the email about the freeze came at 20:50",
 "no problem at all, says Tom Lee" and "Teacher Mark Jensen saw a student freeze". The first two were narrowed, and the third was taken out.
 The 2,459 tickets had shown none of this, so a rule that lets more through needs near misses of its own.
+
+† This commit is not in the repository. [Its work](README.md#commits) lies between `8c148cd` and `28747115`.

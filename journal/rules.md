@@ -1,5 +1,7 @@
 # How the rules came to be
 
+Partly superseded by [blaming only on evidence](positive-evidence.md) and [suspects and their marks](suspects.md).
+
 ## The problem
 
 Name the side from reports that mislead: an outage is a row of zeros, a freeze is booked when it ends, a camera switched

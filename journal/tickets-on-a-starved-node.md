@@ -50,8 +50,8 @@ The same cause stalled timers at the peak, and so [caused elections](elections.m
 
 | option | |
 | --- | --- |
-| rest after a seal for twice as long as it took (`333f887`) | A flood of JSON has few sessions and many reports. One slow seal then doubled a stretch, and memory grew by 37% in a run, against a limit of 25% |
-| the same, but only as far as reports fall short of one a second for each session (`e1d9e0d`) | A stretch then holds no more than it would if all were well. But in `triple` all had never been well: unsealed reports went from 0.6 to 3 million, and memory grew by 20 and 30% |
+| rest after a seal for twice as long as it took (`333f887`†) | A flood of JSON has few sessions and many reports. One slow seal then doubled a stretch, and memory grew by 37% in a run, against a limit of 25% |
+| the same, but only as far as reports fall short of one a second for each session (`e1d9e0d`†) | A stretch then holds no more than it would if all were well. But in `triple` all had never been well: unsealed reports went from 0.6 to 3 million, and memory grew by 20 and 30% |
 | **the same, but only as far as the log has slowed** | A stretch holds no more than one did before. `triple` skips none, grew by 8%, and saved 99,000 a second in place of 111,000 to 118,000 |
 
 Converting a growing heap to huge pages took another 16% of the core in one run, as fresh pages are dear in a virtual machine. It now gets a thirty-second of the cores.
@@ -59,3 +59,5 @@ Converting a growing heap to huge pages took another 16% of the core in one run,
 ## What is left
 
 A node with 2,000 relays spends 25 ms on each scrape of `/metrics`. The trial scrapes twice a second, which is 8% of the core. At the usual 15 s it does not matter.
+
+† This commit is not in the repository. [Its work](README.md#commits) lies between `8c148cd` and `28747115`.

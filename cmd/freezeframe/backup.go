@@ -37,7 +37,7 @@ func newBackupCommand() *cobra.Command {
 	}
 	cluster := addTargetFlags(cmd)
 	// Makes a small backup: 650 MB in 17 s for 20.3 GB of history. Off, as such a backup loses reports as the archive does.
-	// Turn it on if the archive outgrows the disks and has a replica, or while the nodes run 2.0.0. See journal/backup-outlives-packs.md.
+	// Turn it on if the archive outgrows the disks and has a replica, or while the nodes run 2.0.0. See journal/bugs/backup-outlives-packs.md.
 	thin := cmd.Flags().Bool("thin", false, "leave out the reports that the archive holds, which then last only until the cluster's retention deletes them")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		client, err := cluster.client()

@@ -60,7 +60,7 @@ This needs an operator key.`,
 		}
 		if several {
 			// Ends an outage that a plain vouch cannot; no gain was measured. Off, as it gives up acknowledged reports.
-			// Turn it on only if the absent node will never return. See journal/vouch-damaged-log.md.
+			// Turn it on only if the absent node will never return. See journal/bugs/vouch-damaged-log.md.
 			action.Flags().BoolVar(&acceptLoss, "accept-loss", false, "also for a node that has lost data: give up the reports that only an absent node holds")
 		}
 		cmd.AddCommand(action)

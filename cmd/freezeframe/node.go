@@ -83,7 +83,7 @@ func storageFlags(c *node.Config) *pflag.FlagSet {
 	f.Var((*days)(&c.KeepLocal), "keep-local", "how long history that the archive holds also stays on the nodes' disks")
 	f.IntVar(&c.CopyMiB, "copy-rate", multiraft.DefaultCopyRate>>20, "the `MiB` a second that a node may send to copies that are catching up")
 	// Tells of an incident before anyone asks; that gain was not measured. Off, as there is no default receiver.
-	// Set it when a pager or a desk should hear of incidents. See journal/incidents.md and journal/webhook-retries.md.
+	// Set it when a pager or a desk should hear of incidents. See journal/incidents.md and journal/bugs/webhook-retries.md.
 	f.StringVar(&c.Webhook, "webhook", "", "post each incident to this `URL` as it opens and ends; give every node the same")
 	f.IntVar(&c.WebhookLeastRoom, "webhook-min-viewers", webhook.DefaultLeastRoom, "post a sender's incident only from a room with this many `viewers`")
 	addLaneSizeFlag(f, c)

@@ -73,7 +73,7 @@ func (s *serving) addFlags(f *pflag.FlagSet) {
 	// Behind a balancer, set it above the time that its check takes to fail. The journal has no entry.
 	f.DurationVar(&c.ShutdownDelay, "shutdown-delay", 0, "how long /readyz fails before the port closes, for a load balancer to notice")
 	// Gives each agent a sign-in of their own, in place of a shared key; no gain was measured. Off, as it needs a provider
-	// and a list of who may enter. Set it, with the flags below, where agents have accounts. See journal/oidc-userinfo.md.
+	// and a list of who may enter. Set it, with the flags below, where agents have accounts. See journal/bugs/oidc-userinfo.md.
 	f.StringVar(&c.OIDC.Issuer, "oidc-issuer", "", "the `URL` of the OpenID Connect provider that signs agents in")
 	f.StringVar(&c.OIDC.ClientID, "oidc-client-id", "", "the console's client `id` at the provider")
 	f.StringVar(&c.OIDCSecretFile, "oidc-client-secret-file", "", "a `file` with the client's secret")

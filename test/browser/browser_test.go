@@ -33,7 +33,7 @@ const (
 
 var (
 	// Covers more kinds of real fault; it has no gain to measure. Off, as calls freeze by themselves on a busy machine.
-	// Turn it on, on an idle one, after a change to the browser client or the rules. See journal/unsteady-browser-scenes.md.
+	// Turn it on, on an idle one, after a change to the browser client or the rules. See journal/bugs/unsteady-browser-scenes.md.
 	more      = flag.Bool("more", false, "also run the further scenes, which need about 8 cores")
 	inFirefox = flag.String("firefox", "", "the participants who use Firefox, such as host,anna, or all")
 	keep      = flag.String("keep", "", "a directory for every room's recording and tickets; without it only a failed room's are kept")

@@ -1,0 +1,184 @@
+# The journal
+
+The journal says why Freezeframe is built as it is. An entry gives a problem, the options with their figures, the choice and the wrong guesses.
+It describes the code of its day, and [the manual](../README.md) describes today's. An entry that was superseded names its successor under its title.
+
+This page lists the design decisions. The notes on single bugs have [their own index](bugs/README.md). A new entry needs a line in one of the two, which `go test ./test/docs` checks.
+
+For a first reading, take [rules](rules.md), [watermarks](watermarks.md), [tickets-in-rounds](tickets-in-rounds.md), [forgetful-disks](forgetful-disks.md) and [fault-harness](fault-harness.md).
+
+## Commits
+
+| code | commit |
+| --- | --- |
+| [the baseline](baseline.md): the whole system and its benchmark, before the work on speed | `6d99d84` |
+| release 1.0.0 | `3c7ca7c` |
+| release 2.0.0 | `8c148cd` |
+| release 3.0.0 | `0b09cac` |
+| release 3.1.0 | `9c8fdc42` |
+
+The commits after those make release 4.0.0.
+
+A commit that is marked † is not in the repository. All of those are steps of the work just after 2.0.0, which the history holds as the one commit `28747115`.
+Their figures cannot be measured again on the very same code.
+
+## Blame
+
+- [rules](rules.md): How the first rules were chosen, and what each is worth. *Partly superseded by [positive-evidence](positive-evidence.md) and [suspects](suspects.md).*
+- [positive-evidence](positive-evidence.md): A side is blamed only on evidence against it, as rooms on a real SFU required.
+- [premises](premises.md): One guard checked what each blame took for granted. *Superseded by [suspects](suspects.md).*
+- [suspects](suspects.md): A blame is withheld while another suspect has left its marks.
+- [other-rooms](other-rooms.md): A small room's ticket uses the evidence of other rooms on its relay. *Partly superseded by [owners-of-votes](owners-of-votes.md).*
+- [controls](controls.md): A control tells a provider's fault from a relay's. *Partly superseded by [timing](timing.md), [cohorts](cohorts.md) and [owners-of-votes](owners-of-votes.md).*
+- [cohorts](cohorts.md): Tags show which provider, release or country shared a fault. *Partly superseded by [timing](timing.md).*
+- [timing](timing.md): When a fault began, and how far it reached, decide what counts cannot.
+- [two-faults-in-phases](two-faults-in-phases.md): An episode with two faults is cut into phases.
+- [late-reports](late-reports.md): What a provisional verdict may say before all reports have come.
+- [gatherers](gatherers.md): How to blame while trouble is reported sooner than health.
+- [report-fields](report-fields.md): Why reports gained fields for the connection, short pauses and lost devices.
+- [absent-tracks](absent-tracks.md): What an absent track and a zero may be taken to mean. *Partly superseded by [like-a-choice](bugs/like-a-choice.md).*
+- [wrong-answers](wrong-answers.md): Five ways to a wrong verdict, and which of them the reports can reveal.
+- [twin-worlds](twin-worlds.md): Some rare faults leave the same reports as common ones, so no rule can tell them apart.
+- [twin-witness-claims-health](twin-witness-claims-health.md): Why a witness who falsely claims health cannot be found out.
+
+## Time and finality
+
+- [corrected-time](corrected-time.md): How reports are moved from their clients' clocks onto one.
+- [watermarks](watermarks.md): When a window closes, so that a verdict can be final. *Partly superseded by [gateway-clocks](gateway-clocks.md).*
+- [serving-time](serving-time.md): One clock for the cluster stopped the lateness allowance in an outage. *Superseded by [gateway-clocks](gateway-clocks.md).*
+- [gateway-clocks](gateway-clocks.md): Each gateway has a clock of its own for the lateness allowance. *Partly superseded by [margin](margin.md).*
+- [margin](margin.md): Silent sessions get a margin, and a gateway that stays overloaded lapses.
+- [status-in-rounds](status-in-rounds.md): When a verdict that took several rounds of questions is final.
+- [debts](debts.md): A ticket counts the reports that are owed without visiting every session.
+
+## Taking reports in
+
+- [stream-protocol](stream-protocol.md): Why the report stream acknowledges and batches as it does.
+- [welcome-saved](welcome-saved.md): A client that reconnects is told what is already saved.
+- [json-posts](json-posts.md): What reports as JSON over HTTP cost, and how that fell.
+- [edge-event-loop](edge-event-loop.md): An edge runs an event loop, and no goroutine for each connection. *Partly superseded by [edge-records](edge-records.md).*
+- [edge-records](edge-records.md): An edge handles TLS records itself, to halve its memory.
+- [hubs](hubs.md): Hubs keep the calls from growing with edges times nodes.
+- [pace](pace.md): The server sets how many reports a client sends in one message. *Superseded by [waking](waking.md).*
+- [waking](waking.md): Healthy clients gather their reports by default, and are woken when needed. *Partly superseded by [whom-to-wake](whom-to-wake.md) and [gatherers](gatherers.md).*
+- [whom-to-wake](whom-to-wake.md): Which sessions a ticket or a fault wakes.
+- [ingest-cost](ingest-cost.md): What a report costs between the edge and its copies.
+- [apply](apply.md): What applying a report costs each copy. *Partly superseded by [packed-runs](packed-runs.md).*
+- [packed-runs](packed-runs.md): A session is touched once for a whole run of its reports.
+- [what-a-room-costs](what-a-room-costs.md): The fixed cost of a room, measured on calls of two or three.
+
+## Rooms and sessions
+
+- [lane-size](lane-size.md): How many sessions a lane of a large room holds.
+- [registering-together](registering-together.md): Registrations share log entries, so that a million can join in a minute.
+- [resting-lanes](resting-lanes.md): A room's id can be used without end.
+- [session-reused](session-reused.md): What happens when a session's id is used for a second stay.
+- [departed-sessions](departed-sessions.md): Memory no longer grows with everybody who has left.
+- [people-index](people-index.md): An index finds a person without the id of their room.
+- [names-in-a-million](names-in-a-million.md): A name is found in a room of a million.
+
+## Answering tickets
+
+- [tickets-in-rounds](tickets-in-rounds.md): A ticket is a few rounds of small questions to the lanes.
+- [windows](windows.md): What a lane sums up ahead of any ticket.
+- [windows-on-demand](windows-on-demand.md): Which lanes keep their windows current. *Partly superseded by [packed-runs](packed-runs.md).*
+- [polls](polls.md): Tickets that ask the same question share one count. *Partly superseded by [rasters](rasters.md).*
+- [rasters](rasters.md): Rasters make a probe cheap when no other ticket shares it. *Partly superseded by [totals-by-story](totals-by-story.md).*
+- [totals-by-story](totals-by-story.md): A lane adds up groups of like sessions, and not each member.
+- [reads-without-a-leader](reads-without-a-leader.md): A ticket reads from any two copies, without the leader.
+- [owners-of-votes](owners-of-votes.md): A ticket asks the owner of a relay's votes, and not every shard.
+- [ticket-cpu](ticket-cpu.md): Where a ticket's CPU goes.
+- [ticket-tail](ticket-tail.md): What made the slowest tickets slow at the peak.
+- [ticket-shapes](ticket-shapes.md): What tickets cost in galleries, under reused ids and on old keynotes.
+- [storm-on-a-million](storm-on-a-million.md): What a storm of tickets costs in a room of a million.
+- [reading-recordings](reading-recordings.md): How `diagnose` reads a large recording quickly.
+
+## Reading a ticket's text
+
+- [reading-tickets](reading-tickets.md): The room's people settle what free text means. *Partly superseded by [weighing-readings](weighing-readings.md).*
+- [weighing-readings](weighing-readings.md): Each reading of a text is weighed against the person's episodes.
+- [desk](desk.md): A help desk gets one private note for each ticket.
+
+## Incidents, timelines and the console
+
+- [incidents](incidents.md): Shared faults are found, stored and posted without a ticket.
+- [timeline](timeline.md): How a keynote's timeline is made, and what "hit" means in it.
+- [views-of-a-million](views-of-a-million.md): What timelines cost in a room of a million.
+- [after-an-event](after-an-event.md): An event's summary is made from windows.
+- [console](console.md): How the console shows a keynote, and the ways into it.
+
+## Clients
+
+- [browser-client](browser-client.md): What the browser client keeps while no server answers, and how it sends it.
+- [kotlin-client](kotlin-client.md): A client for Android, and a kit that tests any port of it.
+- [livekit-and-mediasoup](livekit-and-mediasoup.md): One call connects an app on LiveKit or mediasoup. *Partly superseded by [like-a-choice](bugs/like-a-choice.md).*
+
+## Overload
+
+- [overload](overload.md): An overload of reports must not feed itself.
+- [read-overload](read-overload.md): Neither must an overload of tickets.
+- [admission](admission.md): Which tickets are let in, so that a storm does not stop a small room's.
+- [tickets-on-a-starved-node](tickets-on-a-starved-node.md): How tickets fare on a node with a third of a core.
+- [no-wait-in-apply](no-wait-in-apply.md): A slow seal does not hold up the log.
+- [slow-entries](slow-entries.md): How large an entry a gateway gives a slow shard. *Partly superseded by [entries-in-flight](entries-in-flight.md).*
+- [entries-in-flight](entries-in-flight.md): A gateway has several entries in flight to each shard.
+- [bounds-on-real-nodes](bounds-on-real-nodes.md): The bounds on one request, tried on nodes with little memory.
+
+## Replication and membership
+
+- [replication-cost](replication-cost.md): What replication costs, and where the log is kept. *Partly superseded by [log-beat](log-beat.md).*
+- [log-beat](log-beat.md): Nodes and gateways write a busy log on one beat. *Partly superseded by [hubs](hubs.md).*
+- [elections](elections.md): A leader is elected in under half a second.
+- [forgetful-disks](forgetful-disks.md): How a copy starts on a disk that may have forgotten its writes.
+- [anchors](anchors.md): How a copy restarts while a peer is dead.
+- [power-cut-with-a-node-away](power-cut-with-a-node-away.md): Why a power cut needs a vouch if one node stays away.
+- [catching-up](catching-up.md): A copy that is far behind fetches only the difference.
+- [init](init.md): Only `init` founds a cluster.
+- [growth](growth.md): A cluster gains shards as it grows.
+- [zones-after-a-death](zones-after-a-death.md): Why a dead node's copies can all go to one node of its zone.
+- [regions](regions.md): What changes when the zones are 250 ms apart.
+- [cluster-settings](cluster-settings.md): Settings belong to the cluster, and not to a node's flags.
+- [rpc-libraries](rpc-libraries.md): Our calls between processes, measured against gRPC, DRPC and Connect.
+
+## Storage and erasure
+
+- [history-store](history-store.md): History lies in segment files, with Pebble for the index.
+- [column-coding](column-coding.md): How reports are coded in fewer bytes than Parquet takes.
+- [sealing](sealing.md): One copy seals, and the others take its blocks. *Partly superseded by [no-wait-in-apply](no-wait-in-apply.md).*
+- [cost-of-a-seal](cost-of-a-seal.md): What a seal costs in CPU and in bytes, and the attempt to halve it.
+- [archive](archive.md): Old history moves to packs in an object store.
+- [s3-identity](s3-identity.md): How a node gets its credentials for the object store, and retries.
+- [erasure](erasure.md): How erased and expired data is kept from coming back. *Partly superseded by [numbered-erasures](numbered-erasures.md).*
+- [numbered-erasures](numbered-erasures.md): Erasures are numbered, and a restore repeats them before it serves.
+
+## Deployment and upgrades
+
+- [cluster-version](cluster-version.md): A cluster version let two releases apply one log. *Partly superseded by [one-stop-upgrade](one-stop-upgrade.md).*
+- [one-stop-upgrade](one-stop-upgrade.md): An upgrade to 4.0.0 takes one stop, and converts each log's tail.
+- [kubernetes](kubernetes.md): The Helm chart founds a cluster only once.
+- [edge-keys](edge-keys.md): An edge holds keys that can do less than a node's.
+- [keep-alive](keep-alive.md): Idle connections outlast those of a load balancer.
+
+## Simulation and testing
+
+- [simulator](simulator.md): One simulator serves both load and accuracy.
+- [truth](truth.md): What counts as a right answer.
+- [second-simulator](second-simulator.md): A second simulator looks for causes that the first never makes.
+- [shared-relays-in-the-simulator](shared-relays-in-the-simulator.md): Simulated rooms share relays, which have a real relay's quirks.
+- [harder-kinds](harder-kinds.md): The simulator gained the families of faults that recordings showed it to lack.
+- [fault-harness](fault-harness.md): A harness checks the promises from outside, under faults.
+- [wide-simulation](wide-simulation.md): The consensus is simulated with snapshots, damage and full disks.
+- [record-4.0.0](record-4.0.0.md): What the checks of 4.0.0 from outside found.
+- [changed-tests-4.0.0](changed-tests-4.0.0.md): Which tests 4.0.0 changed, and whether their successors are as strict.
+
+## Measurements
+
+- [benchmark](benchmark.md): How the load generator was made cheap and believable.
+- [checking-a-million](checking-a-million.md): How the benchmark checks the answers in a room of a million.
+- [baseline](baseline.md): The figures before any work on speed, and what that work bought.
+- [peers](peers.md): Comparisons with Flink, DuckDB and Parquet.
+- [runs-of-1.0.0](runs-of-1.0.0.md): The measured runs of 1.0.0. *Partly superseded by [performance](../docs/performance.md).*
+- [large-runs](large-runs.md): The runs of 2.0.0 on many machines.
+- [many-machines](many-machines.md): The runs of 4.0.0 on many machines.
+- [cost-of-right-answers](cost-of-right-answers.md): What the controls and the gateways' clocks cost in CPU. *Partly superseded by [owners-of-votes](owners-of-votes.md) and [a-third-of-the-cpu](a-third-of-the-cpu.md).*
+- [a-third-of-the-cpu](a-third-of-the-cpu.md): How near 4.0.0 came to a third of 3.1.0's CPU.

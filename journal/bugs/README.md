@@ -1,0 +1,310 @@
+# Notes on bugs
+
+A note says how a bug showed, its cause, the fix and the test. It describes the code of its day, so it may name a command or a test that is gone.
+[The README](../../README.md) lists the bugs that are open, and [the journal's index](../README.md) the design decisions.
+
+## Wrong verdicts
+
+- [An absent field was taken for health, or cleared a part](absent-counters.md).
+- [Wrong blame when reports lack `relay`, `packets`, `responses` or time exchanges](absent-relay-packets-clock.md). *Partly superseded by [premises](../premises.md).*
+- [A relay's long loss was blamed on the host](baseline-inside-a-fault.md).
+- [A viewer or a relay was blamed for want of another suspect](blamed-by-elimination.md).
+- [A busy machine's late checks and hiccups decided verdicts](busy-machine-scenes.md).
+- [A person's own fault was blamed on a relay that failed in the same seconds](coinciding-faults.md).
+- [A connection that was not in use was misjudged both ways](connection-not-in-use.md).
+- [Doubts that went too far, and two that were missing](doubts-that-went-too-far.md).
+- [Real freezes were excused as "had it off"](excuses-too-wide.md).
+- ["No episode" of a brief or lone loss](false-health.md).
+- [A deep cap, or a slide show, was no episode or the viewer's fault](frames-never-made.md).
+- [A seal could hide a freeze from a probe](freeze-dated-back-across-seals.md).
+- [A relay's heavy loss was blamed on its only sender's uplink](heavy-loss-both-ways.md).
+- [Held reports moved the blame to another sender](held-reports-wrong-sender.md).
+- [Six open kinds of wrong verdict, and reports that lack a field](last-misjudged.md). *Partly superseded by [controls](../controls.md).*
+- [Faults that only look like a choice](like-a-choice.md).
+- [A loss late in a long report was "no episode"](loss-in-a-long-report.md).
+- [Wrong verdicts on new seeds](misjudged.md).
+- ["No episode" was said of time that nobody had reported on](missing-is-not-health.md).
+- [A browser that stood still once was taken for the relay or the link](one-long-report.md).
+- [One viewer's overlapping reports hid an outage](one-viewer-hides-outage.md).
+- [A sender's second device spoke for the first](second-device.md).
+- [A host whose sending broke off was misjudged](sending-broke-off.md).
+- [Wrong blame and false "no episode" in single rooms](single-rooms-misjudged.md).
+- [A stopped relay was `inconclusive` if it answered old checks](stopped-relay-answers-late.md).
+- [What a person did as their page woke hid the whole hang](switched-off-after-a-hang.md).
+- [Wrong verdicts beside a host's switches, and when one of two connections is closed](switches-and-two-connections.md).
+- [Two causes with the same reports got one's culprit](twins.md).
+- [Two relays at once are not the sender's relay](two-relays-at-once.md).
+
+## Finality and the lateness allowance
+
+- [A shard that formed late took watermarks back](added-shard.md).
+- [The allowance ran on while one edge was cut off](cut-edge.md). *Partly superseded by [gateway-clocks](../gateway-clocks.md).*
+- [Windows closed before the edges were back](edges-forgotten-at-a-start.md). *Superseded by [gateway-clocks](../gateway-clocks.md).*
+- [Two finals, after a witness of two lanes was erased](erased-lanes.md).
+- [A final changed when an earlier meeting expired](expired-session.md).
+- [A report's first placement stayed in its session's end](first-placement-stays.md).
+- [The allowance ran in a new node's first seconds, whatever went wrong](first-seconds-of-a-node.md). *Superseded by [gateway-clocks](../gateway-clocks.md).*
+- [The allowance ran while a full edge refused its clients](full-edge.md). *Superseded by [gateway-clocks](../gateway-clocks.md).*
+- [The allowance ran while a hung node held its clients](hung-node.md). *Superseded by [gateway-clocks](../gateway-clocks.md).*
+- [A rolling restart invented an edge](invented-edge.md). *Superseded by [gateway-clocks](../gateway-clocks.md).*
+- [Somebody who joined during an outage overturned the finals just after it](joining-in-an-outage.md). *Superseded by [gateway-clocks](../gateway-clocks.md).*
+- [A clock's jump ahead carried the frontier past reports that were owed](jump-carries-frontier.md).
+- [`left_at` closed the window on a session's last reports](last-report-after-left-at.md).
+- [A registration was late if its gateway stayed away for over 30 s](long-cut-of-a-gateway.md). *Superseded by [gateway-clocks](../gateway-clocks.md).*
+- [A person's row was final before their verdict](person-status.md).
+- [A registration that was refused while its shard ran was late](refused-registration.md). *Superseded by [gateway-clocks](../gateway-clocks.md).*
+- [Sessions that were registered ahead held no relay](registered-ahead.md). *Superseded by [gateway-clocks](../gateway-clocks.md).*
+- [A relay's watermark did not wait for rooms that had not voted](relay-final-too-early.md). *Superseded by [gateway-clocks](../gateway-clocks.md).*
+- [Rooms waited for a repeated roster, and not for a short stay](repeated-roster.md). *Partly superseded by [gateway-clocks](../gateway-clocks.md).*
+- [An edge that restarted took the place of one that was cut off](restart-beside-a-cut-edge.md). *Superseded by [gateway-clocks](../gateway-clocks.md).*
+- [After a restore, the allowance ran while no edge could serve](restored-edges.md). *Superseded by [gateway-clocks](../gateway-clocks.md).*
+- [A node that had missed an edge's goodbye paused the allowance](retired-edge.md). *Superseded by [gateway-clocks](../gateway-clocks.md).*
+- [A last report of a few milliseconds was late](shortest-last-report.md). *Partly superseded by [gateway-clocks](../gateway-clocks.md).*
+- [A room that was silent for the allowance let go of its relay](silent-room-lets-go.md). *Superseded by [gateway-clocks](../gateway-clocks.md).*
+- [A newcomer's slow clock revised finals, though nothing came late](slow-clock-revises.md).
+- [Nodes kept, or imposed, a stale count of edges](stale-count-of-edges.md). *Superseded by [gateway-clocks](../gateway-clocks.md).*
+
+## Misread tickets and sheets
+
+- [A form's other people were taken for the complainant](labelled-names.md).
+- [A room, a delay or a town that a ticket gave in passing was misread](said-in-passing.md). *Partly superseded by [weighing-readings](../weighing-readings.md).*
+- [Tickets were read as about another person, day or room](second-room-or-day.md). *Partly superseded by [weighing-readings](../weighing-readings.md).*
+- [`ask` on its own output asked other tickets](sheet-answered-again.md).
+- [`ask` passed over a sheet's dates and zones](sheet-columns.md).
+- [A sheet's footer, title and second person were passed over](sheet-margins.md).
+- [`ask` passed over a sheet's column of rooms](sheet-rooms.md).
+- [`ask` passed over dates that it could not read, a surname, and a row's later lines](sheet-unread-cells.md).
+- [A ticket with no room read only a person's newest 100 stays](stays-in-pages.md).
+- [A signature's assistant, a shared machine and a town in a firm's name were misread](ticket-machines-and-towns.md). *Partly superseded by [weighing-readings](../weighing-readings.md).*
+- [What stood around a complaint changed its reading, and was passed over](ticket-margins.md). *Partly superseded by [weighing-readings](../weighing-readings.md).*
+- [A place where the writer's name would stand](ticket-place-as-name.md). *Partly superseded by [weighing-readings](../weighing-readings.md).*
+- ["2:14 p.m. ET" and "1 day 13 hours ago" were read in part](ticket-zone-after-pm.md).
+- [Ordinary tickets got too many questions back](tickets-as-desks-get-them.md). *Partly superseded by [weighing-readings](../weighing-readings.md).*
+- [A town named in passing was no sign of a zone](town-in-passing.md). *Partly superseded by [weighing-readings](../weighing-readings.md).*
+- [Unknown places, parts of zones and a sheet's other people were passed over](zones-and-headings-in-part.md). *Partly superseded by [weighing-readings](../weighing-readings.md).*
+
+## Incidents, episodes and webhooks
+
+- [A timeline had nobody watching where the verdict had six hit](before-joining.md).
+- [A brief shared fault was missing from a tiny room's episodes](brief-shared-fault.md).
+- [A fault of over an hour was said to have ended](endless-incident.md).
+- [A room's episodes disagreed with its tickets, and a host's fault had no incident](episodes-against-tickets.md).
+- [An erased room's incident stayed open](erased-incident.md).
+- [An erased meeting's incident was stored in the next room of its id](erased-incident-in-a-new-room.md).
+- [A sender's fault vanished from a span that began inside it](fault-seen-from-inside.md).
+- [Shared faults had verdicts and no incident](faults-without-incidents.md).
+- [A slice that could not be judged stayed open, or was tried for ever](flooded-incident.md).
+- [Faults were cut short, lost or listed twice](incident-shapes.md).
+- [A final incident depended on how the reports were batched](incident-timing.md).
+- [An archive that was down made the monitor give up incidents](judged-without-the-archive.md).
+- [A sender's late reports opened no incident](late-sender.md).
+- [The webhook never heard an incident's real end](later-end.md).
+- [A witness who joined or left during an episode was affected, with no loss in their row](passing-witness.md).
+- [A past room on an added shard left a final incident wrong](past-room-on-an-added-shard.md).
+- [A seal took rooms off the list of relays](pulse-seal.md).
+- [A room's episodes lacked a relay's fault that its tickets gave](room-episodes-lack-a-relay.md).
+- [A repeated Review deleted a newer note](settled-twice.md).
+- [A reused room id got no incident after growth](stale-home.md).
+- [Incidents went stale when other rooms changed](stale-incidents.md).
+- [A verdict named an incident that had ended 40 s before](stale-link.md).
+- [A process with an old map listed part of the incidents and relays](stale-lists.md).
+- [The webhook dropped events too soon](webhook-retries.md).
+- [The webhook passed over a sender whom few of a large room watched](webhook-room-size.md).
+
+## The console
+
+- [The console contradicted itself](console-agreement.md).
+- [The console said things that it did not know](console-truth.md).
+- [A person's page listed 21 of 40 episodes](episodes-beyond-twenty.md).
+- [A customer's link named an end that it did not reach](link-outlives-retention.md).
+- ["Back to the ticket" was refused for a ticket with an offset](offset-as-zone.md).
+- [The next ticket was read as of the one before](written-handed-on.md).
+
+## Clients
+
+- [A page in the back-forward cache kept its reports](back-forward-cache.md).
+- [A backlog never got through a slow line](backlog-on-a-slow-line.md).
+- [A body that was cut short was called invalid](cut-body.md).
+- [A Go client that had to post could stop for good, or start late](go-client-behind-a-proxy.md).
+- [The Go client let waking time pass for a sleep](go-client-uncovered-time.md).
+- [`Close` from `OnError` never returned](go-close.md).
+- [The Go client took a report that the server rejects](go-out-of-range.md).
+- [The browser client called the platform's layer control a mute](halted-encodings.md).
+- [The browser client took a hang for a sleep](hang-taken-for-sleep.md).
+- [A hidden tab's short sleep was reported as time awake, and stored reports went in silence](hidden-sleep-and-stored-reports.md).
+- [A hidden page stored its reports only as it hid](hidden-stash.md).
+- [No fallback behind a proxy that opens the WebSocket and passes no frame](mute-socket.md).
+- [A muted twin hid a live track](muted-twin.md).
+- [An outage behind a dialog was taken for a sleep](outage-in-a-hang.md).
+- [A rejoin at once left the frozen session's reports in storage](rejoin.md).
+- [A stopped transceiver gave wrong verdicts until the answer came](stopped-transceiver.md).
+
+## Sign-in, keys and tokens
+
+- [A `groups` claim made of objects refused everybody](groups-of-objects.md).
+- [A removed key that went on working](keys-file-group.md).
+- [The sign-in callback read a stranger's body](oidc-body.md).
+- [Claims that only UserInfo gives](oidc-userinfo.md).
+- [A stream outlived its signing key](removed-signing-key.md).
+- [OpenID Connect failed in the first of two tabs, and put the ticket in the proxy's log](sign-in-in-two-tabs.md).
+- [Signing out while the cluster is down](sign-out-in-an-outage.md).
+- [The documented rotation of the signing key ended links and long tokens](signing-key-rotation.md).
+- [An edge's TLS session did not resume at a node](tls-resume.md).
+- [Reports were acknowledged for a room that had expired](token-life.md).
+- [A second tab went on showing a verdict after Sign out](two-tabs.md).
+- [A wrong clock ended sessions](wrong-clock.md).
+
+## Hostile input and overload
+
+- [Tickets were told "out of reach" with every node well](busy-is-not-out-of-reach.md).
+- [A note could stop its shard](edge-note.md).
+- [One session's invented names had its room's questions refused](flood-of-names.md).
+- [Tickets on an hour of a gallery took 6 GiB](gallery-hour-memory.md).
+- [A ticket of 32 KB took 40 s to read](header-lines.md).
+- [Invented lossy tracks held up other rooms' incidents](invented-lossy-tracks.md).
+- [Three reports at the highest seq ended every node](last-seq-crash.md).
+- [A layout was sent again for each part](layout-resend.md).
+- [A lobby's timeline took over 20 s](lobby-timeline.md).
+- [A lone ticket was refused for overload](lone-ticket-refused.md).
+- [Twenty small floods of names had their room's timeline refused](many-floods.md).
+- [A participant of 60,000 sessions held a ticket for seconds](many-sessions.md).
+- [One viewer's invented tracks exhausted the nodes](many-tracks-memory.md).
+- [One token's posts passed for an overload](one-session-overload.md).
+- [One viewer's reports made another's ticket fail with 413](one-viewer-fails-tickets.md).
+- [Overlapping reports took time that grew with their number squared](overlapping-reports.md).
+- [The overload trial saved too little](overload-trial.md).
+- [A post went on waiting after its client had left](post-outlives-client.md).
+- [A ticket read all the reports of a session that invents tracks](sampled-flooder.md).
+- [A body that never came held its connection](stalled-body.md).
+- [Callers who stopped reading held their turns](stalled-readers.md).
+- [A ticket ran past its deadline](ticket-ignores-deadline.md).
+- [A timeline's memory grew with its span squared](timeline-memory.md).
+- [A timeline stopped a shard's log](timeline-stops-log.md).
+- [One session kept 76,000 reports waiting](waiting-unbounded.md).
+
+## Erasures after a restore
+
+- [After a full disk, `erase again` made no erasure, or missed one](audit-log-on-a-full-disk.md). *Superseded by [numbered-erasures](../numbered-erasures.md).*
+- [`erase again` left a name in a session that was registered ahead](erase-again-ahead.md). *Superseded by [numbered-erasures](../numbered-erasures.md).*
+- [A late `erase again` removed a later meeting, or left the earlier one](erase-again-late.md). *Superseded by [numbered-erasures](../numbered-erasures.md).*
+- [`erase again` repeated nothing once the regular backup had replaced its file](erase-again-later-backup.md). *Superseded by [numbered-erasures](../numbered-erasures.md).*
+- [A repeat deleted verdicts that were issued after the erasure](erase-again-later-notes.md). *Superseded by [numbered-erasures](../numbered-erasures.md).*
+- [`erase again` passed over erasures in the process's log](erase-again-log.md). *Superseded by [numbered-erasures](../numbered-erasures.md).*
+- [After `erase again`, a `left_at` brought the name back](erase-again-name.md). *Partly superseded by [numbered-erasures](../numbered-erasures.md).*
+- [A late `erase again` left an erased meeting that shared a lane with a later one](erase-again-shared-lane.md). *Superseded by [numbered-erasures](../numbered-erasures.md).*
+- [`erase again` gave up at the first 429](erase-gives-up.md).
+- [`erase again` took a meeting that the erasure had spared](erasure-dated-late.md). *Superseded by [numbered-erasures](../numbered-erasures.md).*
+- [An erasure that got 404 was not repeated after a restore](erasure-of-what-has-expired.md). *Partly superseded by [numbered-erasures](../numbered-erasures.md).*
+- [`erase again` took a renewed name if the backup closely followed its registration](renewal-after-a-fresh-backup.md). *Superseded by [numbered-erasures](../numbered-erasures.md).*
+- [A room that was made as a restored cluster started counted as restored](room-made-as-a-restore-starts.md). *Superseded by [numbered-erasures](../numbered-erasures.md).*
+- [`erase again` missed the erasures in a rotated audit log](rotated-audit-log.md). *Superseded by [numbered-erasures](../numbered-erasures.md).*
+- [A power cut could take an erasure's audit entry](unsynced-erasure-entry.md). *Superseded by [numbered-erasures](../numbered-erasures.md).*
+
+## Erasure and expiry
+
+- [Names in the audit log](audit-names.md).
+- [Stored finals kept erased names, went missing, and were never compared](earlier-final.md).
+- [A link made during an erasure kept the name](erase-race.md).
+- [A proxy's page passed for success](erase-redirect.md).
+- [Erasing a room let an erased name back in](erased-name-reloaded.md).
+- [An erasure that got 404 missed a copy that was set aside](erasure-misses-aside.md).
+- [Expired names stayed in the log while a node was dead](expired-in-the-log.md).
+- [Restored rooms expired when a node was added](grown-expiry.md).
+- [An issued verdict went with its idle room](issued-goes-with-its-room.md).
+- [An erasure that had failed removed the room's next meeting](late-erase.md).
+- [`erase person` missed a long stay](long-stay-keeps-its-name.md).
+- [After the retention was lengthened, a past room was acknowledged and never served](longer-retention.md).
+- [A name that was given as an id stayed on the disks](mistyped-name-in-the-log.md).
+- [A registration that an erasure overtook brought names back](overtaken-registration.md).
+- [An erased room stayed in a pack that was put back](pack-put-back.md).
+- [A retried `erase room` erased the next meeting](retried-erasure.md).
+- [Erasing anybody removed other customers' links](sweep-takes-other-links.md).
+- [A room had two homes](two-homes.md).
+- [A crashed session's last reports were exported past the retention](waiting-past-the-retention.md).
+
+## Backups and the archive
+
+- [An archive whose mount goes](archive-gone.md).
+- [A restored cluster's backups failed for what had merely expired](backup-after-expiry.md).
+- [A backup left out the rooms behind a damaged index](backup-behind-damage.md).
+- [A backup outlived its packs](backup-outlives-packs.md).
+- [A backup waited for ever at a paused node](backup-paused.md).
+- [A backup replaced a link or a pipe](backup-to-a-link.md).
+- [A review of hand-over](hand-over.md).
+- [`sudo freezeframe hand-over` locked the nodes out of a file archive](hand-over-as-root.md).
+- [A moved archive kept expired packs for ever](moved-archive.md).
+- [A pack without a Content-Length](no-length.md).
+- [A lane without blocks while they came back from the archive](refill-race.md).
+- [A restored node needed its backup for ever](restore-flag.md). *Superseded by [init](../init.md).*
+- [After a restore, a token reported to another room](restored-token.md).
+- [A backup of 1.0.0 was restored with a shorter retention than it had](retention-of-an-old-backup.md).
+- [A pack that was cut short was never deleted](short-pack.md).
+- [One node with another archive](wrong-archive.md).
+
+## Exports and recordings
+
+- [A formula behind a semicolon](csv-formulas.md).
+- [A report from the first minute of 1970](epoch-clock.md).
+- [An export with evidence did not end](evidence-export-endless.md).
+- [diagnose refused the cluster's own export](evidence-unreadable.md).
+- [An export gave another digest once earlier reports had expired](expired-neighbour.md).
+
+## Replication and membership
+
+- [A long first call was taken for a silent node](bad-proposals.md).
+- [Neighbours with one wrong time server outvoted the cluster](clock-ring.md).
+- [A crash after a rolling restart waited for a vouch](crash-after-rolling.md).
+- [A copy that a vouch left out answered reads](forked-read.md).
+- [The founders of a grown cluster founded a second one](founders-of-a-grown-cluster.md). *Superseded by [init](../init.md).*
+- [A change of settings that was held up could undo a later one](held-change.md).
+- [A learner ahead of both voters left a shard with no leader](learner-floor.md).
+- [A node was ready while its leaving voter was empty](leaving-ready.md).
+- [An emptied copy stopped waiting for a peer that was leaving](leaving-witness.md).
+- [A founder on a disk from when it was alone split the cluster](old-founder.md). *Partly superseded by [init](../init.md).*
+- [A restarted node was ready while it still depended on one peer](ready-while-anchored.md).
+- [A planned restart waited for a vouch while a dead node was replaced](restart-during-move.md).
+- [A copy deleted its history before it had fetched any](right-vouch-deletes.md).
+- [Acknowledged settings did not hold yet](settings-lag.md).
+- [An anchor that a vouch had overruled was handed back](stale-anchor.md).
+- [A copy stayed anchored to one that had moved away](stranded-anchor.md).
+- [A move that was turned back to a dead node never ended](turn-back.md).
+- [A vouch revived the old cluster beside the restored one](vouch-after-a-restore.md). *Partly superseded by [init](../init.md).*
+- [A vouch for a damaged log lost data unasked](vouch-damaged-log.md).
+- [A vouch for one node rolled back the other two](vouch-rollback.md).
+- [Erasures held up the vouch that would end an outage](vouch-starved.md).
+- [`status` said "0 moving" before a removal had begun](zero-moving.md).
+
+## Disks, panics and hangs
+
+- [Two gaps in durable directories](durable-directories.md).
+- [A few failed reads on every node lost acknowledged reports](failed-reads-cut-the-log.md).
+- [A lone node with a bad segment header could not be vouched for](lone-header.md).
+- [A panic in Apply ended every node that held the shard](panic-in-apply.md).
+- [A panic in a round of questions ended the process](panics-in-a-round.md).
+- [A purge that hung for ever](purge-hang.md).
+- [A panic in a seal ended the node](seal-panic.md).
+- [Readers kept a purge, and so every commit, waiting](starved-purge.md).
+- [A node that would not stop](stop-hangs.md).
+
+## Upgrades and releases
+
+- [Dead links in a release's archive](archive-links.md).
+- [An upgrade from 3.0.0 left incidents and finals behind](incidents-across-new-rules.md).
+- [A short cut in mid-upgrade locked the old edges out](old-edge-cut-off.md). *Partly superseded by [gateway-clocks](../gateway-clocks.md) and [one-stop-upgrade](../one-stop-upgrade.md).*
+- [One damaged pack stopped the count after an upgrade](recount-behind-a-lost-pack.md).
+- [People could not be searched for during an upgrade from 2.0.0](stays-in-an-upgrade.md). *Superseded by [one-stop-upgrade](../one-stop-upgrade.md).*
+- [Slide shows were refused during an upgrade](upgrade-refuses-slide-shows.md). *Superseded by [one-stop-upgrade](../one-stop-upgrade.md).*
+- [A timeline during an upgrade did not say that it lacked other rooms](upgrade-timeline.md). *Superseded by [one-stop-upgrade](../one-stop-upgrade.md).*
+- [Incidents from before an upgrade stayed as release 2.0.0 had judged them](upgraded-incidents.md).
+- [Rooms stored by 1.0.0 had no votes](upgraded-rooms-have-no-votes.md).
+
+## Tests and the fault harness
+
+- [A test on simulated time crashed the runtime](due-timers-in-a-bubble.md).
+- [False alarms of `drive` and `reuse`](false-alarms-of-two-drills.md).
+- [The fault harness passed a release that lost data](harness-blind-spots.md).
+- [False alarms of the fault harness](harness-false-alarms.md).
+- [The membership tests starved each other](starved-membership-tests.md).
+- [Tests failed when the disk stalled](tests-on-a-stalled-disk.md).
+- [Six fixes' tests had never been seen to fail](tests-seen-to-fail.md).
+- [Two live scenes on mediasoup failed now and then](unsteady-browser-scenes.md).
