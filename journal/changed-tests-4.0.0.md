@@ -184,3 +184,8 @@ In 300 seeds of the first, no digest differed. Two things still do, in provision
 A closing registration that shares a command with a new session escapes being void, but it is stored without its name, just as if it had come second. A guessed end of the list of witnesses cannot give a full list that is wrong, as every path stops at it.
 
 **One margin is thin.** An owner may keep open votes for 4 s, and may have gathered them by marks that were 1 s old. That is all of the 5 s which the contract allows. To pass it, the copy that was read must also be a second behind.
+
+## Failures whose cause is not mended
+
+- `TestABackupMovesOnFromANodeThatHangs` failed once, at a load of 165. The paused node was gone when the test came to wake it. Its log has no panic, and the kernel killed nothing for memory. Process ids wrap within minutes on that machine, so a stale signal from other work may have hit it. That is a guess.
+- `TestErasure` and `TestAnErasureFailsThatTooFewNodesHaveLogged` failed once with the race detector and 24 tests at a time on 4 cores. The first got a refusal that says to try again, and the second ran out of patience. Neither showed an erased name.
