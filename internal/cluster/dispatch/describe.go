@@ -27,6 +27,8 @@ type Description struct {
 	Warnings []string
 	// Copies has those that are current, by shard.
 	Copies map[uint32]CopyDescription
+	// Lagging has the others that are open. On overloaded nodes no copy is current, and the cluster must still be able to grow.
+	Lagging map[uint32]CopyDescription
 }
 
 // Upgraded reports whether the node answered, and runs this release.

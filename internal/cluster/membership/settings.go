@@ -18,19 +18,23 @@ func (h *Host) describe(_ context.Context, cluster *uint64) (*dispatch.Descripti
 	}
 	d := &dispatch.Description{
 		LatestClusterVersion: placement.LatestClusterVersion, OldClientsSilentFor: h.config.Server.OldClientsSilentFor(),
-		Flags: h.config.Flags, Copies: map[uint32]dispatch.CopyDescription{},
+		Flags: h.config.Flags, Copies: map[uint32]dispatch.CopyDescription{}, Lagging: map[uint32]dispatch.CopyDescription{},
 	}
 	if warnings := h.warnings.Load(); warnings != nil {
 		d.Warnings = slices.Clone(*warnings)
 	}
 	h.describeTrouble(d)
 	for number, g := range h.node.Groups() {
-		if machine, current := g.Machine(); number != placement.Directory && machine != nil && current {
+		if machine, current := g.Machine(); number != placement.Directory && machine != nil {
 			described := dispatch.CopyDescription{BytesPerSecond: g.BytesPerSecond()}
 			if h.config.Describe != nil {
 				h.config.Describe(machine, &described)
 			}
-			d.Copies[number] = described
+			if current {
+				d.Copies[number] = described
+			} else {
+				d.Lagging[number] = described
+			}
 		}
 	}
 	return d, nil

@@ -51,7 +51,7 @@ func (s *survey) inform(facts *placement.Facts, m *placement.Map) {
 	for _, d := range s.nodes {
 		for number := range known {
 			if d != nil {
-				known[number] = max(known[number], d.Copies[uint32(number)].KnownShards)
+				known[number] = max(known[number], d.Copies[uint32(number)].KnownShards, d.Lagging[uint32(number)].KnownShards)
 			}
 		}
 	}

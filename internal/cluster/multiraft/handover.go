@@ -53,19 +53,22 @@ func (g *Group) successor() (to placement.ReplicaID, pressing bool) {
 	case g.node.fit.Load() && !replaying:
 		preferred := g.want.Members[:slices.Index(g.want.Members, g.id)]
 		steady := g.wariness.steadyFor(g.ticks)
-		return g.firstVoter(preferred, func(f *follower) bool { return g.ticks-f.unfitAt >= steady }), false
+		return g.firstVoter(preferred, func(id placement.ReplicaID) bool { return g.ticks-g.follower(id).unfitAt >= steady }), false
 	}
 	for wanted := fit; wanted >= least; wanted-- {
-		if to := g.firstVoter(g.want.Members, func(f *follower) bool { return f.standing == wanted }); to != 0 {
+		if to := g.firstVoter(g.want.Members, func(id placement.ReplicaID) bool { return g.follower(id).standing == wanted }); to != 0 {
 			return to, true
 		}
+	}
+	if !slices.Contains(g.want.Members, g.id) {
+		return g.firstVoter(g.want.Members, g.keepsUp), true
 	}
 	return 0, true
 }
 
-func (g *Group) firstVoter(among []placement.ReplicaID, suits func(*follower) bool) placement.ReplicaID {
+func (g *Group) firstVoter(among []placement.ReplicaID, suits func(placement.ReplicaID) bool) placement.ReplicaID {
 	for _, id := range among {
-		if id != g.id && g.members.votes(id) && suits(g.follower(id)) {
+		if id != g.id && g.members.votes(id) && suits(id) {
 			return id
 		}
 	}

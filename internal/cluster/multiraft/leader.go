@@ -23,6 +23,8 @@ type leading struct {
 	due, overdue uint64
 	// appended and awaited are the last index at the last two multiples of promptTicks.
 	appended, awaited uint64
+	// applied and pace are how far its own machine was at the last two multiples of lagTicks.
+	applied, pace uint64
 	// best follower is the most that any live follower has applied, or 0.
 	bestFollower uint64
 	// quiet is set while appends with no entries are of no use.
@@ -173,6 +175,9 @@ func (g *Group) tickLeader(beat bool) {
 	if g.ticks%(promptTicks+g.node.trips(1)) == 0 {
 		l.awaited, l.appended = l.appended, g.last().index
 	}
+	if g.ticks%(lagTicks+g.node.trips(2)) == 0 {
+		l.pace, l.applied = l.applied, g.apply.index
+	}
 	hears, slack := 0, g.node.strain.slackTicks()
 	l.bestFollower = 0
 	var stuck []uint64
@@ -223,7 +228,7 @@ func (g *Group) tickLeader(beat bool) {
 }
 
 // steerMembers takes the next step toward the members that the map wants. A copy
-// joins as a learner and votes once it is current, and only then does another leave.
+// joins as a learner and votes once it keeps up, and only then does another leave.
 func (g *Group) steerMembers() {
 	want, have := g.want, &g.members
 	if g.ticks < g.lead.changeAt || want.Epoch < have.epoch || want.Epoch == have.epoch && have.match(want) {
@@ -244,7 +249,7 @@ func (g *Group) steerMembers() {
 			continue
 		case !slices.Contains(have.learners, id):
 			propose(pb.ConfChangeAddLearnerNode, id)
-		case g.follower(id).standing >= current:
+		case g.keepsUp(id):
 			propose(pb.ConfChangeAddNode, id)
 		}
 		return
@@ -255,6 +260,17 @@ func (g *Group) steerMembers() {
 	case have.voters[i] != g.id: // else the next leader removes this one
 		propose(pb.ConfChangeRemoveNode, have.voters[i])
 	}
+}
+
+// keepsUp reports whether a follower is far enough along for a move to go on. On overloaded nodes no copy is current, and the
+// move may be what relieves them. So it is enough that the follower has the log, and is hardly behind this leader's own machine.
+func (g *Group) keepsUp(id placement.ReplicaID) bool {
+	l, a, f := g.lead, &g.apply, g.follower(id)
+	if f.standing != behind {
+		return f.standing >= current
+	}
+	setsPace := l.pace > 0 && a.caughtUp && a.machine != nil && a.halt.cause == nil
+	return setsPace && f.applied >= l.pace && g.progress(id).Match >= l.overdue
 }
 
 // trails reports whether a copy gets only the entries that are committed. Beside few voters, a learner's
