@@ -135,6 +135,7 @@ Their figures cannot be measured again on the very same code.
 - [catching-up](catching-up.md): A copy that is far behind fetches only the difference.
 - [init](init.md): Only `init` founds a cluster.
 - [growth](growth.md): A cluster gains shards as it grows.
+- [Growth under overload](growth-under-overload.md): A move goes on once the new copy keeps up with its leader.
 - [zones-after-a-death](zones-after-a-death.md): Why a dead node's copies can all go to one node of its zone.
 - [regions](regions.md): What changes when the zones are 250 ms apart.
 - [cluster-settings](cluster-settings.md): Settings belong to the cluster, and not to a node's flags.

@@ -1,6 +1,6 @@
 # A third of the CPU: how far we came
 
-The aim was a third of 3.1.0's server CPU a report, and half its memory, with nothing else worse. At 1841662d the CPU is 0.70 and the memory 0.55 of it. [Performance](../docs/performance.md#against-310) has the runs.
+The aim was a third of 3.1.0's server CPU a report, and half its memory, with nothing else worse. At 1841662d the CPU is 0.70 and the memory 0.55 of it. Its three runs took 15.0, 13.4 and 14.2 µs a report, against 21.7, 20.4 and 19.9. [The last section](#after-the-work-on-large-rooms) has later code.
 
 ## What each part gained
 
@@ -33,3 +33,8 @@ The runs at 8,000 a message, and at 1,000 on three streams, met our own time lim
 ## Not measured
 
 We have not measured a whole cluster at one report a message, the customer's peak on three machines of 8 cores, or the overload trial. A wide cluster of 30,000 grew from 1.5 to 2.7 GiB in 33 minutes, so flat memory is not shown either. That run, on an overloaded machine, had 30 wrong tickets in 13,200, which we have not looked into.
+
+## After the work on large rooms
+
+At f50b5f26 the CPU is 0.61 of 3.1.0's, the memory 0.51, and the tickets' p99 a half. [Performance](../docs/performance.md#against-310) has the runs. A message now holds 8.5 reports, as [fewer clients are woken](whom-to-wake.md).
+The rise in prompt acks was the generator's own delay, which it no longer counts. [The cost of a seal](cost-of-a-seal.md) splits the rise in stored bytes, and [the runs on many machines](many-machines.md) have the peak. Undecided tickets and stored bytes are still worse than in 3.1.0.
