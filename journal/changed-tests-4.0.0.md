@@ -153,7 +153,7 @@ Most changes only follow a new signature. These are the ones that change what pa
 | test | what it now accepts | judgement |
 | --- | --- | --- |
 | `TestALostRegionHoldsUpOnlyFirstFinalsAndOnlyForAnElection` | A first final that is asked within 1.2 s of the loss may get 503. It used to be answered within 3 s | This is a real narrowing of the product, which now keeps the 2 s and gives up "no 503". The test accepts only the refusal that says so. It had also stopped checking the side in that time. It does again, and each such ticket's repeat must be answered |
-| the fault checker's oracle | A verdict that reads a control may match any of some choices of the votes that were in flight | The old oracle knew only the fleet's rooms, so it was wrong for controls. With no vote in doubt there is one choice, and every second's totals are now held to the clients' reports, which is stricter. A fleet may be `inconclusive` only by one rule, and only if the reports show other relays failing |
+| the fault checker's oracle | A verdict that reads a control may match any of some choices of the votes that were in flight | The old oracle knew only the fleet's rooms, so it was wrong for controls. With no vote in doubt there is one choice, and every second's totals are now held to the clients' reports, which is stricter. A fleet may be `inconclusive` only by one rule, and only if the reports show other relays failing. They mostly do, so [that part is less strict](record-4.0.0.md#where-the-harness-was-wrong) |
 | the same oracle | A provisional verdict that says that other rooms were out of reach may differ from `diagnose` | The contract allows that. It must still be just what the rules give with such a gap, and no other status may have one |
 | the fault run's `recovers` | For two minutes after a node is retired, the allowance may pause for its gateway | That is the documented lapse. Meanwhile no shard may miss a gateway that runs, and afterwards the old check holds |
 | the Raft simulation's read check | A read index need not cover what only a learner has applied | Sound, as `Reach` refuses on a learner. What a learner has applied counts as shown once it is one no longer, and the check for lost commands still counts learners |
@@ -170,6 +170,15 @@ Most changes only follow a new signature. These are the ones that change what pa
 - **The benchmark's outcome `unproven`** was counted as `wrong`. It is still a miss, and so an endless wait. To compare with an earlier release, add the two.
 - **The benchmark's prompt acks** leave out a report whose making the generator had put off. That is fair: the delay was the generator's, and a report that waits because the service is away still counts. But 4fa18b13 dropped the line that notes the delay, so runs from then until this entry counted those reports again, and their prompt acks look worse than they were.
 - **The invariant that one fault has one culprit** lost its exception for four kinds, and one test lost its mark as a known bug.
+
+### The mends, read again
+
+The mends of afbec22f and 612344eb were read once more, and not run.
+
+- **`TestReplicasAgreeWhateverTheySealAndLose`** keeps its checks, and only adds ticks until a seal is done. **The test of a lost region** is stricter: it also demands the side, and that a repeat is answered.
+- **`cutDuring`** only waits longer for its cut to be reached.
+- **`sendNew`** accepts more of an answer, and demands more of the recording. With `TestAnAnswerTellsNewReportsFromDuplicates`, only a cluster that sometimes calls a new report a duplicate would pass, which the promises allow.
+- **The node tests' query service** asks again for votes that came too slowly. So those tests no longer notice votes that are always too slow at the first try. Every other gap still reaches them.
 
 ### What reading the code found
 

@@ -40,7 +40,7 @@ The changed model drew other faults, and its seed 21 found an older bug. A clien
 
 The margin is 2 s at the harness's allowance of 8 s, and it hid the mutant `allowance-runs-in-outage`. That mutant and `early-watermark` now take the margin away too, so that each waits as long as it did before. The harness checks the allowance, and only the model checks the margin.
 
-`--seed 34 --faults 14` broke `recovers`: a clock still stood 46 s after a power cut. It looked as if a restarted node had not ended the wait for its last run. But all three had come back at their addresses, and a fourth had been removed and killed just before, while it served. Its clock stands for 2 minutes by design. Ending that at the removal would be wrong, as its clients may take 45 s to notice. In a run with a longer limit, the pause ended 124 s into that calm. The check is unchanged, so it still fails when a calm follows soon after such a kill. A longer limit would also excuse gateways that run. A check as strict would wait for the lapse at each removal, for 2 minutes, and is not built.
+`--seed 34 --faults 14` broke `recovers`: a clock still stood 46 s after a power cut. It looked as if a restarted node had not ended the wait for its last run. But all three had come back at their addresses, and a fourth had been removed and killed just before, while it served. Its clock stands for 2 minutes by design. Ending that at the removal would be wrong, as its clients may take 45 s to notice. In a run with a longer limit, the pause ended 124 s into that calm. The check is unchanged, so it still fails when a calm follows soon after such a kill. A longer limit would also excuse gateways that run. A check as strict would wait for the lapse at each removal, for 2 minutes. [A later one](record-4.0.0.md#where-the-harness-was-wrong) asks which gateway is awaited.
 
 ## What is left
 

@@ -1,6 +1,7 @@
 # The record of 4.0.0
 
 The redesigns since 3.1.0 were checked from outside in two rounds, with clients that share no code with the product or its harness.
+[A third round](#the-third-round-large-rooms-hubs-and-regions) followed the later ones.
 
 | round | what had changed |
 | --- | --- |
@@ -104,3 +105,77 @@ Not covered: a seal so slow that Apply rests, summaries of large rooms, tags fro
 - A late report under a dropped `seq`, or a clock that stepped back before a seal, looked as if it could pass for a second stay. Neither does.
 - Fault 8 first showed as one erasure's 503 while 13 clusters were starting, and I put it down to the load. Four repeats showed one that went on for two minutes.
 - A late room that only answers a cohort's roll call looked as if it could change a shared search with no notice. Every such report that names a relay is also a vote.
+
+## The third round: large rooms, hubs and regions
+
+No acknowledged data was lost, nothing erased came back, and no two finals differed. Two faults of the product were found and fixed.
+The last runs were on f50b5f26, at a machine load of 4 to 37. The earlier ones had a load of 50 to 220.
+
+The record and the streams ran again with six nodes and lanes of two or four. The counters of calls show that they passed hubs, judges and batches. Three checks are new.
+
+| check | what it does |
+| --- | --- |
+| the drill `large` | It is part of [the harness](../docs/promises.md#drills). Hubs fail under ids of over 256 lanes, and each quiet answer is held against the offline desk |
+| three regions | The record, with 160 ms between zones. Whole regions are killed and cut off |
+| work that is shared | 24 backends register single sessions at two edges, with conflicts and repeats, while processes fail. Each person then reports, is counted in a shared timeline and is sought by name. One in ten is erased, and sought by misspellings too. Last, every process is killed in a storm of first finals, and late reports revise them all |
+
+### What was found
+
+| | fault | now |
+| --- | --- | --- |
+| 9 | A node had been dead for 65 s when another crashed, and every shard waited for `vouch`. The 60 s were counted in ticks, and a busy node drops ticks. Two nodes that lose the CPU for a third of the time show it, also on 3.1.0 | fixed by ddfe78ba |
+| 10 | `witnesses.csv` said `provisional`, but not that other rooms had been out of reach. It showed once 5814acb7 let such a gap change a finding | a header says so. A saved file has only the status |
+
+Two more things were seen, and left. While a name is being erased from many lanes, a ticket may be told that the person was only there at another time.
+And since 5e3a719f, a relay that fails all of its ten rooms is `inconclusive` if more rooms than that, and 15% of all, begin to suffer elsewhere within 2 s. On the same reports 52f7eee3 blamed the relay, and was right.
+
+### Each redesign
+
+| redesign | promise | result | on f50b5f26 |
+| --- | --- | --- | --- |
+| hubs | An ack means saved. A hub's failure loses nothing and makes nothing late | held | 331,348 acks in the drill, and 36,601 of streams |
+| hubs, and forwarded tickets | With one process away, the others answer within 2 s | held at a load of 27 to 37 | all of 9,345 tickets, the slowest in 0.6 s. At a load near 150, 20 of 8,470 had been refused |
+| one read index, batched rounds, running totals | An answer reads all that was acknowledged, and is that of `diagnose` | held | the drill, and 4,499 answers of the record |
+| batched finals | A final is stored before it is given | held | each of 3,018 was shown as `earlier` after the crash |
+| shared timelines | None is older than its question | held | 3,105 |
+| batched registrations | No request gets another's token or refusal | held | 3,105 sessions |
+| resting lanes, and an id without limit | Old meetings answer as before, and a straggler wakes its lane | held | the drill |
+| the index of names | A person is found once registered, and never after an erasure | held | 3,105 searches, and 1,926 for 321 erased names. The drill searched the disks for the raced rooms' names |
+| growth | Nodes are added, drained and replaced under load | held | 262,165 acks. By reading, 5c61cef7 changes when a copy gets its vote, and no rule of a commit. It was not tried under overload |
+| overload | Service is normal 10 s after it | held at a load of 5 to 11 | 19,457 calls |
+| the upgrade | Rooms of many lanes from 3.1.0 survive crashes in the conversion | held | 15,114 acks |
+| regions | A lost region loses nothing, and finals agree | held | not repeated. Earlier: 11 faults, 17,095 acks and 607 finals |
+| narrower waking | An Alarm or a ticket wakes its room, also when the hub hangs or dies | held | not repeated. Earlier: in 0.2 s and 0.5 s, in calls of three |
+
+The restore, the controls and the scene of fault 9 passed on f50b5f26 too. The scenes of cohorts and of a lone copy passed shortly before it, and were not repeated. The other scenes of the first two rounds were not run.
+In that run of the lone copy, at a load of 138, 12 tickets got the refusal of fault 7. Whether only the load caused that is not known.
+
+Not covered: waking a room of over 8,192 lane by lane, erasing a name from a lane whose last registration is over an hour old, the expiry of resting lanes, and lost packets between regions.
+
+### Where the harness was wrong
+
+| check | what was wrong | its successor |
+| --- | --- | --- |
+| `up-to-date`, `timelines`, `restores`, `same-as-offline` | The oracle had only a fleet's rooms, or only the audited ones, and a control reads all | It has every room's votes. Where some are in flight, one choice of them must give the whole answer. Each second's exported totals must also equal the clients' reports |
+| `final-stands` | Late votes on other relays may revise a verdict | They count as a cause only if leaving some out changes the digest |
+| `same-as-offline` | A verdict that names a gap had to equal the one without | It must be what the rules give with that gap. All 57 of the failed run were |
+| `recovers` | No shard could wait for any gateway, though a retired node's is awaited for 2 minutes | In that time none may wait for a gateway that runs, within the old limit. Two new gauges say which is awaited |
+| `other-rooms` | A planted relay had to be blamed, though other rooms' planted faults can look like a provider's | It may be `other-relays-too` if as many rooms were hit elsewhere, or two fifths of all. **This one is less strict** |
+
+The last condition held for all three fleets of the mutant `control-always-echoed`, as a fifth or so of this workload's rooms are hit at any time. Only `up-to-date` and `timelines` caught that mutant, because their oracle lacks the bug.
+So the harness still holds the cluster exactly to the rules, but no longer notices rules that are too shy to blame a relay. That is left to the graders. A strict check needs a fleet in whose seconds no other fault is planted.
+
+Waiting until no room at all has a report in flight would have left nearly every control unchecked, so that was not built.
+
+Six of eight new mutants were caught by the check that is meant to, and so were the three older ones of votes. The seventh is the one above.
+`name-kept-in-resting-lanes` broke nothing: an erasure also visits each lane that had a registration in the last hour, so the mutant changes nothing in a short run. The command `mutants` fails on both.
+
+### Every run that failed
+
+| run | why |
+| --- | --- |
+| `TestPromisesHoldThroughFaults`, and two longer runs | the oracle's controls. The first record passes the new oracle. In the other two, the fleets' verdicts pass its replay |
+| `TestPromisesHoldThroughFaults`, on ffd8deaf | the verdicts with a gap, and fault 10 |
+| `--seed 34 --faults 14`, first | fault 9 |
+| the same again, and `--only overload,outage-paused` twice | The timed check `overload`: 482, 19 and 3 calls. The first and the last ran at a load of about 150 or more. The shorter run passed at a load of 5 to 11. Seed 34 passed every other check, and was not repeated on an idle machine |
+| the drill `large`, first | The check was wrong. It did not expect 12 refusals during an erasure, and its list of incidents began after the meetings |
