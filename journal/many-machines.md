@@ -84,4 +84,4 @@ My guess had been the node that hears the keynote's tickets. Most refusals did c
 **The cluster went at the pace of its slowest machines.** In the second run five of the 24 were under 15% idle before any fault, with 9 to 28% of their time taken by their hosts, while the others were 26 to 55% idle. Nothing moves work away from a machine that is slow but ready. The tunnel's thread was at 63 to 88% everywhere, and at 88 to 98% once the zone was gone.
 Single proposals were the commonest call on a busy node, so something still passes the hubs by, probably registrations. Answers came up to 41 s late, though a node gives up after 1.8 s, so much of that wait must have been outside the handlers. I did not separate the network's part from ours.
 
-The two clusters took 22 and 53 core-hours. I did not run it a third time. The storm does not yet pass on one machine, and this network has little room left even when calm.
+I did not run it a third time. The storm does not yet pass on one machine, and this network has little room left even when calm.
