@@ -265,6 +265,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [A complaint got no note if the desk had read its chat too early](desk-late-complaint-in-a-chat.md).
 - [A question back was taken for final during an outage](desk-question-final.md).
 - [On Android, a call that the server ended got "No episode"](kotlin-failure-as-leaving.md).
+- [Stored reports were lost if their token had expired](stored-token-expired.md).
 - [A complaint in Zendesk's messaging widget got no note](zendesk-messaging.md).
 - [The desk took two inconclusive verdicts for one](desk-two-inconclusive-verdicts.md).
 - [Shared trouble did not wake a sender in another lane](sender-in-another-lane.md).

@@ -7,8 +7,8 @@
 | a hidden tab sleeps | Nothing counted as missing. But a sleep of 10 to 90 s was one long interval, as a slow timer gives. On scripted reports, a host who slept so for a minute gave their listeners "No episode" | Where packets were flowing, such an interval needs the same signs of a call as a hang. The listeners get `inconclusive` |
 | a stored entry's token expires | The entry was removed with no word to the app. So was one that was old, damaged or the fifth | `onError` hears `stored` |
 
-**Not mended.** The reports of that entry are still lost. Only the app's backend can renew a token, and `renewToken` is for the present session.
-None of them was acknowledged, and coverage shows them as missing. A tab with a slow timer that has run for over 4 s of an interval and then sleeps gives up the whole interval, as those counts cannot be dated.
+**Not mended.** The reports of that entry were still lost, until [tokens could be seconded](stored-token-expired.md).
+A tab with a slow timer that has run for over 4 s of an interval and then sleeps gives up the whole interval, as those counts cannot be dated.
 
 **Tests.** `hidden_sleep.test.ts`, and "stored reports that cannot be delivered" in `stash.test.ts`.
 

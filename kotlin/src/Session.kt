@@ -71,7 +71,7 @@ class Session(private val options: Options) {
         }
         if (flaw != null) return tell(Problem("app", flaw, fatal = true))
         courier.connect()
-        stash?.deliver()
+        stash?.deliver(courier.token)
         Loop.workers.execute {
             runCatching(::readUntilClosed).onFailure { Loop.post { tell(Problem("app", "the stats cannot be read: $it", fatal = true)) } }
         }
@@ -101,7 +101,7 @@ class Session(private val options: Options) {
 
     private fun saved() {
         if (reporter.hidden) store(true)
-        stash?.deliver()
+        stash?.deliver(courier.token)
         if (lastMade && outbox.empty) finish()
     }
 
@@ -119,7 +119,7 @@ class Session(private val options: Options) {
         courier.stop()
         val stored = store(deliverable)
         stash?.release()
-        if (stored) stash?.deliver() else outbox.dropAll()
+        if (stored) stash?.deliver(courier.token) else outbox.dropAll()
         result.complete(outbox.counts)
     }
 

@@ -53,25 +53,27 @@ internal class Stash(private val directory: File, private val options: Options, 
         inUse -= own.name
     }
 
-    /** Sends what sessions that have ended left behind. */
-    fun deliver() {
+    /** Sends what sessions that have ended left behind. The [present] token seconds one of the same person that has expired. */
+    fun deliver(present: String) {
         val files = directory.listFiles().orEmpty().filter { it.name.endsWith(SUFFIX) }.sortedByDescending { it.lastModified() }
         for ((newer, file) in files.withIndex()) {
             when {
                 file.name in inUse -> continue
                 newer >= KEPT_SESSIONS || Clock().wall - file.lastModified() > KEPT_MS -> discard(file, "they are too old")
-                else -> runCatching { read(file) }.onSuccess { it.start() }.onFailure { discard(file, it.toString()) }
+                else -> runCatching { read(file, present) }.onSuccess { it.start() }.onFailure { discard(file, it.toString()) }
             }
         }
     }
 
-    private fun read(file: File): Delivery = with(ByteReader(GZIPInputStream(file.readBytes().inputStream()).use { it.readBytes() })) {
+    private fun read(file: File, present: String): Delivery = with(ByteReader(unzipped(file))) {
         val token = text()
         val urls = list { text() }
         if (urls.isEmpty() || urls.any { streamUrl(it) == null }) throw IOException("the addresses are malformed")
         val outbox = Outbox(Int.MAX_VALUE, list { uvarint()..uvarint() })
         list { Encoded(uvarint(), uvarint(), sized(), sized()) }.forEach(outbox::add)
-        Delivery(file, Options(urls, token, tls = options.tls), outbox)
+        // The present token goes only to the present addresses.
+        val seconded = Options(options.urls, "$token.$present", tls = options.tls)
+        Delivery(file, Options(urls, token, tls = options.tls), seconded, outbox)
     }
 
     private fun discard(file: File, why: String) {
@@ -79,14 +81,16 @@ internal class Stash(private val directory: File, private val options: Options, 
         onProblem("dropped the stored reports in ${file.name}: $why")
     }
 
-    private inner class Delivery(private val file: File, route: Options, private val outbox: Outbox) {
-        private val courier = Courier(route, outbox, Timekeeper(), { saved() }, ::failed)
+    private inner class Delivery(private val file: File, route: Options, private var seconded: Options?, private val outbox: Outbox) {
+        private var courier = courierFor(route)
         private val deadline = Loop.after(DELIVERY_MS, ::end)
 
         fun start() {
             inUse += file.name
             courier.connect()
         }
+
+        private fun courierFor(route: Options): Courier = Courier(route, outbox, Timekeeper(), { saved() }, ::failed)
 
         private fun saved() {
             if (!outbox.empty) return
@@ -96,8 +100,17 @@ internal class Stash(private val directory: File, private val options: Options, 
 
         private fun failed(problem: Problem) {
             if (!problem.fatal) return
-            discard(file, problem.message)
-            end()
+            val next = seconded?.takeIf { problem.code == "unauthorized" }
+            if (next == null) {
+                discard(file, problem.message)
+                return end()
+            }
+            // A session cannot second itself, so its own file waits for the next one.
+            if (file == own) return end()
+            seconded = null
+            courier.stop()
+            courier = courierFor(next)
+            courier.connect()
         }
 
         private fun end() {
@@ -112,6 +125,8 @@ internal class Stash(private val directory: File, private val options: Options, 
         val inUse = mutableSetOf<String>()
     }
 }
+
+private fun unzipped(file: File) = GZIPInputStream(file.readBytes().inputStream()).use { it.readBytes() }
 
 private fun <T> ByteWriter.list(entries: List<T>, write: (T) -> Unit) {
     uvarint(entries.size.toLong())

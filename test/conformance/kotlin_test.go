@@ -23,6 +23,7 @@ import (
 	"example.com/freezeframe/internal/storage/recording"
 	"example.com/freezeframe/internal/tools/launch"
 	"example.com/freezeframe/report"
+	"example.com/freezeframe/wire"
 )
 
 func absolute(t *testing.T, name string) string {
@@ -201,4 +202,25 @@ func TestReportsOutliveAnAppThatIsKilledInTheBackground(t *testing.T) {
 		}
 	})
 	endWhole(other, next)
+}
+
+func TestStoredReportsWhoseTokenHasExpiredAreSecondedByTheNextSession(t *testing.T) {
+	s, dir := (&server{forgetful: true}).start(t), t.TempDir()
+	killed := deliver(t, roomy, "earlier", s.urls, "UNSENT_DIR="+dir)
+	killed.do("hide")
+	s.untilHidden(4)
+	killed.kill()
+	expired := &wire.Frame{Kind: wire.Refusal, Action: wire.Stop, Code: "unauthorized"}
+	s.with(func() { s.refuse = func(hello) *wire.Frame { return expired } })
+
+	// The next session's own token is refused, so all that is saved is the earlier one's.
+	other := (&server{refuse: refuseIf(expired, func(h hello) bool { return h.token != "earlier.next" })}).listen(t)
+	next := deliver(t, roomy, "next", other.urls, "UNSENT_DIR="+dir)
+	other.until("the stored reports", func() bool { return other.saved[0] && other.saved[1] && other.saved[2] })
+	next.kill()
+	s.with(func() {
+		if slices.ContainsFunc(s.hellos, func(h hello) bool { return h.token != "earlier" }) {
+			t.Errorf("the next session's token went to the stored addresses: %v", s.hellos)
+		}
+	})
 }

@@ -24,8 +24,8 @@ var (
 
 func TestTokenNamesItsSessionUntilItExpires(t *testing.T) {
 	keys := NewKeys(NewFile(noon))
-	token := keys.Token(address, noon.Add(10*time.Minute))
-	if again := keys.Token(address, noon.Add(59*time.Minute)); again != token {
+	token := keys.Token(address, "u-1", noon.Add(10*time.Minute))
+	if again := keys.Token(address, "u-1", noon.Add(59*time.Minute)); again != token {
 		t.Error("a registration repeated within the hour got another token")
 	}
 	at, expires, err := keys.Session(token, noon.Add(25*time.Hour-time.Second))
@@ -35,8 +35,35 @@ func TestTokenNamesItsSessionUntilItExpires(t *testing.T) {
 	if _, _, err := keys.Session(token, expires); !apierr.Is(err, apierr.Unauthorized) || !strings.Contains(err.Error(), "expired") {
 		t.Errorf("at its expiry: %v", err)
 	}
-	if _, _, err := keys.Session(keys.Token(address, noon.Add(time.Hour)), expires); err != nil {
+	if _, _, err := keys.Session(keys.Token(address, "u-1", noon.Add(time.Hour)), expires); err != nil {
 		t.Errorf("a later registration did not renew the token: %v", err)
+	}
+}
+
+func TestAnExpiredTokenIsSecondedForAnHourByOneOfTheSameParticipant(t *testing.T) {
+	keys := NewKeys(NewFile(noon))
+	stored, expiry, next := keys.Token(address, "u-1", noon), noon.Add(25*time.Hour), command.Address{Slot: 1}
+	present := keys.Token(next, "u-1", expiry)
+	at, expires, err := keys.Session(stored+"."+present, expiry.Add(time.Minute))
+	if at != address || !expires.Equal(expiry.Add(time.Hour)) || err != nil {
+		t.Errorf("got %+v, %v, %v", at, expires, err)
+	}
+	stranger := NewKeys(NewFile(noon))
+	for name, c := range map[string]struct {
+		token string
+		after time.Duration
+	}{
+		"an hour later":           {stored + "." + present, time.Hour},
+		"by somebody else":        {stored + "." + keys.Token(next, "u-2", expiry), 0},
+		"by itself":               {stored + "." + stored, 0},
+		"by nothing":              {stored + ".", 0},
+		"by one that is seconded": {stored + "." + stored + "." + present, 0},
+		"by a forged one":         {stored + "." + stranger.Token(next, "u-1", expiry), 0},
+		"though it is forged":     {stranger.Token(address, "u-1", noon) + "." + present, 0},
+	} {
+		if _, _, err := keys.Session(c.token, expiry.Add(c.after)); !apierr.Is(err, apierr.Unauthorized) {
+			t.Errorf("seconded %s, it gives %v", name, err)
+		}
 	}
 }
 
@@ -45,9 +72,16 @@ func TestTokenFormatIsStable(t *testing.T) {
 	keys := NewKeys(&File{Keys: []Key{{Role: Signing, Secret: "an example, and not a real secret"}}})
 	keys.Origin = 5
 	at := command.Address{Shard: 1, Lane: 2, Slot: 3, Check: 4}
-	const want = "AQHJjGwAAAABAAAAAAAAAAIAAAADAAAABAAAAAAAAAAFpV5MPM0mLyGidLcT34XtnQ"
-	if got := keys.Token(at, noon); got != want {
+	const want = "AQHJjGwAAAABAAAAAAAAAAIAAAADAAAABAAAAAAAAAAFokp_VfJ43UkEaCmCtJ6F0p7cxdZJ4NOo"
+	if got := keys.Token(at, "u-1", noon); got != want {
 		t.Errorf("got %s, want %s", got, want)
+	}
+	const withoutPerson = "AQHJjGwAAAABAAAAAAAAAAIAAAADAAAABAAAAAAAAAAFpV5MPM0mLyGidLcT34XtnQ"
+	if got, _, err := keys.Session(withoutPerson, noon); got != at || err != nil {
+		t.Errorf("a token that names no participant gives %+v, %v", got, err)
+	}
+	if _, _, err := keys.Session(withoutPerson+"."+withoutPerson, noon); !apierr.Is(err, apierr.Unauthorized) {
+		t.Errorf("two such tokens pass for one participant's: %v", err)
 	}
 	const ofRelease3 = "AQHJjGwAAAABAAAAAAAAAAIAAAADAAAABK2b5wj5Jas9K0SARKOHyS0"
 	if got, _, err := keys.Session(ofRelease3, noon); got != at || err != nil {
@@ -63,7 +97,7 @@ func TestATokenOfAnotherClusterIsNotRefusedForGood(t *testing.T) {
 	file := NewFile(noon)
 	one, other := NewKeys(file), NewKeys(file)
 	one.Origin, other.Origin = 1, 2
-	if _, _, err := other.Session(one.Token(address, noon), noon); !apierr.Is(err, apierr.Unavailable) {
+	if _, _, err := other.Session(one.Token(address, "u-1", noon), noon); !apierr.Is(err, apierr.Unavailable) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -71,10 +105,10 @@ func TestATokenOfAnotherClusterIsNotRefusedForGood(t *testing.T) {
 func TestNoOtherTextIsAToken(t *testing.T) {
 	file := NewFile(noon)
 	keys := NewKeys(file)
-	token := keys.Token(address, noon)
+	token := keys.Token(address, "u-1", noon)
 	others := []string{
 		"", token[:len(token)-1], token + "A", file.Secret(Signing), file.Secret(Backend),
-		NewKeys(NewFile(noon)).Token(address, noon),
+		NewKeys(NewFile(noon)).Token(address, "u-1", noon),
 		keys.seal(consoleCookie, make([]byte, addressBytes), noon, noon.Add(time.Hour)),
 	}
 	for i := range token {
@@ -93,7 +127,7 @@ func TestNoOtherTextIsAToken(t *testing.T) {
 
 func FuzzSession(f *testing.F) {
 	keys := NewKeys(&File{Keys: []Key{{Role: Signing, Secret: "the same in every fuzzing process"}}})
-	f.Add(keys.Token(address, noon))
+	f.Add(keys.Token(address, "u-1", noon))
 	f.Fuzz(func(t *testing.T, token string) {
 		if at, _, err := keys.Session(token, noon); err == nil && at != address {
 			t.Errorf("%q reports as %+v", token, at)
@@ -103,7 +137,7 @@ func FuzzSession(f *testing.F) {
 
 func BenchmarkSession(b *testing.B) {
 	keys := NewKeys(NewFile(noon))
-	token := keys.Token(address, noon)
+	token := keys.Token(address, "u-1", noon)
 	for b.Loop() {
 		if _, _, err := keys.Session(token, noon); err != nil {
 			b.Fatal(err)
@@ -114,7 +148,7 @@ func BenchmarkSession(b *testing.B) {
 func TestSigningKeyRotationFailsNoToken(t *testing.T) {
 	file := NewFile(noon.Add(-time.Hour))
 	behind := NewKeys(file)
-	old := behind.Token(address, noon)
+	old := behind.Token(address, "u-1", noon)
 	file.Add(Signing, "second", noon)
 	ahead := NewKeys(file)
 
@@ -122,10 +156,10 @@ func TestSigningKeyRotationFailsNoToken(t *testing.T) {
 		_, _, err := keys.Session(token, noon)
 		return err == nil
 	}
-	if !valid(behind, ahead.Token(address, noon.Add(SigningDelay-time.Second))) {
+	if !valid(behind, ahead.Token(address, "u-1", noon.Add(SigningDelay-time.Second))) {
 		t.Error("the new key signed before every process could have it")
 	}
-	fresh := ahead.Token(address, noon.Add(SigningDelay))
+	fresh := ahead.Token(address, "u-1", noon.Add(SigningDelay))
 	if !valid(ahead, old) || !valid(ahead, fresh) {
 		t.Error("with both keys, a token is refused")
 	}

@@ -28,7 +28,7 @@ func (d distrusted) Heard(addr string) (*dispatch.Health, time.Time) { return d[
 func TestOnlyATrustedClockCallsATokenExpired(t *testing.T) {
 	const days = 72 * time.Hour
 	keys := auth.NewKeys(auth.NewFile(time.Now()))
-	good, old := keys.Token(command.Address{}, time.Now()), keys.Token(command.Address{}, time.Now().Add(-days))
+	good, old := keys.Token(command.Address{}, "u-1", time.Now()), keys.Token(command.Address{}, "u-1", time.Now().Add(-days))
 	right, ahead := &dispatch.Health{WallMicros: time.Now().UnixMicro(), ClockTrusted: true}, &dispatch.Health{WallMicros: time.Now().Add(days).UnixMicro()}
 	for name, test := range map[string]struct {
 		nodes []*dispatch.Health

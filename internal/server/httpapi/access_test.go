@@ -48,7 +48,7 @@ func TestEachCredentialOpensOnlyItsRoutes(t *testing.T) {
 	}
 	invalid := []string{
 		"", "guess", b.as(auth.Signing), b.as(auth.Cluster), b.as(auth.Agent) + "x",
-		b.Keys.Token(command.Address{}, b.Now().Add(-26*time.Hour)),
+		b.Keys.Token(command.Address{}, "u-1", b.Now().Add(-26*time.Hour)),
 	}
 	for _, e := range b.endpoints() {
 		security := spec.Paths.Value(e.path).GetOperation(e.method).Security

@@ -36,7 +36,7 @@ func (b *rig) postReports(token string, body []byte) *httptest.ResponseRecorder 
 func BenchmarkReports(b *testing.B) {
 	rig, body := newRig(b), reportBody(6)
 	rig.Reports = nowhere{}
-	token := rig.Keys.Token(command.Address{}, rig.Now())
+	token := rig.Keys.Token(command.Address{}, "u-1", rig.Now())
 	b.ReportAllocs()
 	for b.Loop() {
 		if w := rig.postReports(token, body); w.Code != http.StatusOK {
@@ -49,7 +49,7 @@ func BenchmarkReports(b *testing.B) {
 func BenchmarkBacklog(b *testing.B) {
 	rig, one := newRig(b), bytes.TrimSuffix(bytes.TrimPrefix(reportBody(6), []byte(`{"reports":[`)), []byte("]}"))
 	rig.Reports = nowhere{}
-	token, body := rig.Keys.Token(command.Address{}, rig.Now()), []byte(list("reports", string(one), maxReports))
+	token, body := rig.Keys.Token(command.Address{}, "u-1", rig.Now()), []byte(list("reports", string(one), maxReports))
 	b.ReportAllocs()
 	for b.Loop() {
 		if w := rig.postReports(token, body); w.Code != http.StatusOK {
@@ -63,7 +63,7 @@ func FuzzReports(f *testing.F) {
 	f.Add([]byte(`{"reports": null, "dropped": [[0, 5]], "x": {}}`))
 	rig := newRig(f)
 	rig.Reports = nowhere{}
-	token := rig.Keys.Token(command.Address{}, rig.Now())
+	token := rig.Keys.Token(command.Address{}, "u-1", rig.Now())
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if w := rig.postReports(token, body); w.Code >= http.StatusInternalServerError || rig.bodies.used.Load() != 0 {
 			t.Errorf("%d %s, with %d bytes still charged", w.Code, w.Body, rig.bodies.used.Load())

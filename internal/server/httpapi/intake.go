@@ -105,7 +105,7 @@ func (s *Server) grants(ctx context.Context, room string, sessions []report.Sess
 	}
 	now, grants := s.Now(), make([]grant, len(addresses))
 	for i, at := range addresses {
-		grants[i] = grant{sessions[i].ID, s.Keys.Token(at, now)}
+		grants[i] = grant{sessions[i].ID, s.Keys.Token(at, sessions[i].Participant, now)}
 	}
 	return grants, nil
 }

@@ -39,7 +39,7 @@ func TestARehearsalThatCannotReachItsClusterRefusesThatClustersTokens(t *testing
 		keys.Origin, keys.Trial = m.Origin(), m.Lineage.Trial
 		return keys
 	}
-	if _, _, err := keysOf(rehearsal).Session(keysOf(c).Token(session, now), now); err == nil {
+	if _, _, err := keysOf(rehearsal).Session(keysOf(c).Token(session, "u-1", now), now); err == nil {
 		t.Error("the rehearsal takes the running cluster's token")
 	}
 }

@@ -54,7 +54,7 @@ func TestAnEdgeWithAWrongClockEndsNoSession(t *testing.T) {
 	if _, err := right.Report(c.ctx, tokens[1], m.reports(1, 0, 5)); apierr.Is(err, apierr.Unauthorized) {
 		t.Errorf("a ready edge whose clock is two days behind gave a token of which the others say: %v", err)
 	}
-	expired := auth.NewKeys(keys).Token(command.Address{}, time.Now().Add(-2*day))
+	expired := auth.NewKeys(keys).Token(command.Address{}, "u-1", time.Now().Add(-2*day))
 	if _, err := behind.Report(c.ctx, expired, m.reports(0, 0, 5)); !apierr.Is(err, apierr.Unauthorized) {
 		t.Errorf("the edge that is behind says of an expired token: %v", err)
 	}

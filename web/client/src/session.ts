@@ -121,7 +121,7 @@ export class Session {
       return;
     }
     void this.courier.run().then(() => (this.leaving ??= Promise.resolve().then(() => this.finish())));
-    this.stash.deliver();
+    this.stash.deliver(this.courier.route);
     this.glance();
     // The first reading is only where counting starts. It waits for connections that are attached right away.
     this.schedule(performance.now(), false);

@@ -66,6 +66,7 @@ export function roomInStash(): (report: Kept) => boolean {
 export class Stash {
   private readonly storage?: Store;
   private own?: string;
+  private present?: Route;
   private readonly couriers = new Map<string, Courier>();
 
   constructor(
@@ -108,7 +109,8 @@ export class Stash {
   }
 
   /** Delivers what earlier sessions have left. An entry stays until it is saved or refused, so it outlasts further reloads. */
-  deliver(): void {
+  deliver(present = this.present): void {
+    this.present = present;
     delivering.add(this);
     for (const key of attempt(() => this.prune(MAX_ENTRIES)) ?? []) {
       if (!taken.has(key) && !attempt(() => this.start(key))) this.remove(key, true);
@@ -143,16 +145,23 @@ export class Stash {
       const report = decodeReport({ layout, row: toBytes(row) });
       outbox.add(report, report.seq);
     }
-    const onProgress = () => outbox.empty && courier.stop();
-    const courier: Courier = new Courier(
-      { urls, token, onError: () => undefined, onProgress },
-      outbox,
-      new Timekeeper(),
-    );
-    taken.add(key);
-    this.couriers.set(key, courier);
+    let refusal: string;
+    const carry = (urls: string[], token: string) => {
+      const onProgress = () => outbox.empty && courier.stop();
+      const onError = (code: string) => (refusal = code);
+      const courier: Courier = new Courier({ urls, token, onError, onProgress }, outbox, new Timekeeper());
+      this.couriers.set(key, courier);
+      return courier.run();
+    };
+    // The present token seconds one of the same person that has expired. It goes only to the present addresses.
+    const second = () => {
+      const { present } = this;
+      const wanted = present && refusal === "unauthorized" && this.couriers.has(key);
+      return wanted ? carry(present.urls, `${token}.${present.token}`) : undefined;
+    };
     const done = () => this.couriers.delete(key) && this.remove(key, !outbox.empty || partial);
-    courier.run().then(done, done);
+    carry(urls, token).then(second).then(done, done);
+    taken.add(key);
     return true;
   }
 

@@ -42,6 +42,17 @@ test("reports outlast reloads while offline, and go with their own session's tok
   assert.deepEqual([entries.size, world.drops, world.dropped], [0, [], []], "one was saved, and one refused");
 });
 
+test("stored reports whose token has expired are seconded by the present one", async (t) => {
+  const { world, entries, network, visit, someoneElse } = offline(t);
+  await visit(8500);
+  world.a.token = world.b.token = "good.other";
+  network("up");
+  someoneElse();
+  await world.pass(2000);
+  assert.equal(world.reports.filter((report) => report.received?.length).length, 8);
+  assert.deepEqual([entries.size, world.problems.filter((problem) => problem.code === "stored")], [0, []]);
+});
+
 test("a backlog too large for the last post is not given up on", async (t) => {
   const { world, network, someoneElse } = offline(t);
   world.start().attach(listener(6), labels);
@@ -164,7 +175,7 @@ test("stored reports that cannot be delivered are dropped aloud, once", async (t
   world.a.token = world.b.token = "renewed";
   network("up");
   await visit(2500, { token: "renewed" });
-  assert.equal(losses(), 1, "its token had expired");
+  assert.equal(losses(), 1, "its token had expired, and the next was somebody else's");
 
   network("down");
   await visit(2500, { token: "renewed" });
