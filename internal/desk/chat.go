@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"example.com/freezeframe/internal/query/ticketparse"
 )
 
 const (
@@ -65,15 +67,23 @@ func messagesOf(ctx context.Context, ticket Ticket, created time.Time) (messages
 	return messages, err
 }
 
-// sittingOf joins the messages around the first that tells of a trouble, or else around the very first, and returns the time of that one.
+// sittingOf joins the messages around the first that tells of a trouble, or else around the very first.
+// Their time is that of the first which counts back from when it was written, as "just now" does, or else of that one.
 func sittingOf(subject string, messages []Message) (text string, written time.Time) {
 	first := slices.IndexFunc(messages, func(m Message) bool { return topicOf(subject+"\n"+m.Text) == trouble })
 	written = messages[max(first, 0)].At
+	sitting := slices.DeleteFunc(slices.Clone(messages), func(m Message) bool { return m.At.Sub(written).Abs() > oneSitting })
+	if i := slices.IndexFunc(sitting, countsBack); i >= 0 {
+		written = sitting[i].At
+	}
 	var lines []string
-	for _, m := range messages {
-		if m.At.Sub(written).Abs() <= oneSitting {
-			lines = append(lines, m.Text)
-		}
+	for _, m := range sitting {
+		lines = append(lines, m.Text)
 	}
 	return strings.Join(lines, "\n"), written
+}
+
+func countsBack(m Message) bool {
+	ticket, err := ticketparse.Parse(m.Text)
+	return err == nil && ticket.CountsBack() != ""
 }

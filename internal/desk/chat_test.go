@@ -12,7 +12,6 @@ import (
 	"example.com/freezeframe/internal/desk/desktest"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lib/apierr"
-	"example.com/freezeframe/internal/lib/knownbug"
 )
 
 func TestAComplaintGetsItsNoteThoughItDidNotOpenTheConversation(t *testing.T) {
@@ -64,17 +63,50 @@ func TestAComplaintInSeveralMessagesIsReadWholeAndCountsFromItsOwnTime(t *testin
 }
 
 func TestAComplaintAfterALongSilenceInZendesksWidgetGetsItsNote(t *testing.T) {
-	if knownbug.Expect(t, "has 0 comments, not 1") {
-		return
+	for _, silence := range []time.Duration{45 * time.Minute, 3 * time.Hour, 30 * time.Hour} {
+		withRig(t, "zendesk", func(r *rig) {
+			r.judge = needsTheComplaint
+			r.start()
+			id := r.submit(desktest.Ticket{Customer: anna, Messaging: true, Body: "Hello?"})
+			for range 2 {
+				// A newer ticket lets the queue forget this one.
+				r.pass(silence)
+				r.submit(complaint)
+				r.pass(6 * time.Minute)
+				r.Reply(id, complaint.Body)
+				r.pass(20 * time.Minute)
+				r.expect(id, "the viewer")
+			}
+		})
 	}
-	withRig(t, "zendesk", func(r *rig) {
+}
+
+func TestAComplaintAtTheEndOfALongChatGetsItsNote(t *testing.T) {
+	forEachVendor(t, func(r *rig) {
 		r.judge = needsTheComplaint
-		r.start()
-		id := r.submit(desktest.Ticket{Customer: anna, Messaging: true, Body: "Hello?"})
-		r.pass(time.Hour)
+		r.pass(time.Second)
+		id := r.File(desktest.Ticket{Customer: anna, Messaging: true, Body: "Hello?"})
+		for range 250 {
+			r.Reply(id, "Hello?")
+		}
 		r.Reply(id, complaint.Body)
-		r.pass(20 * time.Minute)
+		r.pass(10 * time.Minute)
 		r.expect(id, "the viewer")
+	})
+}
+
+func TestJustNowCountsFromTheMessageThatSaysIt(t *testing.T) {
+	forEachVendor(t, func(r *rig) {
+		r.judge = func(apiclient.Ticket) (*verdict.Verdict, error) { return found(verdict.Viewer, verdict.Final), nil }
+		r.pass(time.Second)
+		id := r.File(desktest.Ticket{Customer: anna, Messaging: true, Body: "My video keeps freezing."})
+		r.pass(4 * time.Minute)
+		said := r.Now().UnixMilli()
+		r.Reply(id, "It did so just now.")
+		r.pass(10 * time.Minute)
+		if asked := r.questions(); asked[0].At != said {
+			r.t.Errorf("the cluster was asked %+v, of words from %d", asked, said)
+		}
 	})
 }
 

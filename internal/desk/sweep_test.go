@@ -2,6 +2,7 @@ package desk_test
 
 import (
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -83,8 +84,14 @@ func TestASweepFindsATicketBehindAPageOfImportedOnes(t *testing.T) {
 }
 
 func TestASweepOfZendeskStopsWhereTheLastOneDid(t *testing.T) {
-	const list = "GET /api/v2/tickets"
 	withRig(t, "zendesk", func(r *rig) {
+		lists := map[string]*atomic.Int64{"-id": {}, "-updated_at": {}}
+		r.network = func(request *http.Request, serve func() *http.Response) (*http.Response, error) {
+			if isList(request) {
+				lists[request.URL.Query().Get("sort")].Add(1)
+			}
+			return serve(), nil
+		}
 		fileOld := func(count int) {
 			for range count {
 				r.File(desktest.Ticket{Closed: true, Created: time.Now().AddDate(-1, 0, 0)})
@@ -92,12 +99,17 @@ func TestASweepOfZendeskStopsWhereTheLastOneDid(t *testing.T) {
 		}
 		fileOld(1000)
 		r.pass(time.Minute)
-		id, before := r.File(complaint), r.Calls(list)
+		id, before := r.File(complaint), lists["-id"].Load()
 		fileOld(250)
 		r.pass(5 * time.Minute)
 		r.expect(id, "the viewer")
-		if pages := r.Calls(list) - before; pages > 4 {
+		if pages := lists["-id"].Load() - before; pages > 4 {
 			r.t.Errorf("the sweep read %d pages", pages)
+		}
+		before = lists["-updated_at"].Load()
+		r.pass(5 * time.Minute)
+		if pages := lists["-updated_at"].Load() - before; pages != 1 {
+			r.t.Errorf("with nothing changed, the sweep read %d pages of changes", pages)
 		}
 	})
 }

@@ -227,6 +227,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 
 - [A page in the back-forward cache kept its reports](back-forward-cache.md).
 - [A backlog never got through a slow line](backlog-on-a-slow-line.md).
+- [The desk read only part of a chat](chat-read-in-part.md).
 - [A body that was cut short was called invalid](cut-body.md).
 - [A Go client that had to post could stop for good, or start late](go-client-behind-a-proxy.md).
 - [The Go client let waking time pass for a sleep](go-client-uncovered-time.md).

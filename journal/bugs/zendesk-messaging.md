@@ -12,4 +12,4 @@
 
 **Cost.** A call for each look at such a ticket, and about ten for a chat on another topic. A storm of chats is bound by the plan's calls a minute, unlike one of mails.
 
-**What is left.** A complaint that follows over half an hour of silence in the same Zendesk ticket is not read: `TestAComplaintAfterALongSilenceInZendesksWidgetGetsItsNote`. Reading each quiet chat for a day would take 150 calls a chat. A sweep by `updated_at` would be cheaper, but no page that was read says that a message moves that time.
+**What was left.** A complaint that followed over half an hour of silence was not read, until [the sweep listed changed chats](chat-read-in-part.md).

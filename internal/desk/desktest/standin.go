@@ -79,6 +79,8 @@ type StandIn struct {
 
 	routes *http.ServeMux
 	window time.Duration
+	// chatIdle is how long a chat must have been quiet before its ticket counts as updated.
+	chatIdle time.Duration
 	// limited answers a call past the limit, sign makes a webhook, and retry says how long to wait before repeating one.
 	limited func(w http.ResponseWriter, now, reset time.Time)
 	sign    func(t *Ticket, at time.Time) (http.Header, []byte)
@@ -156,7 +158,22 @@ func (s *StandIn) Update(id int, change func(*Ticket)) {
 
 // Reply adds a customer's message to a conversation, and sends no webhook.
 func (s *StandIn) Reply(id int, text string) {
-	s.Update(id, func(t *Ticket) { t.replies = append(t.replies, reply{text, s.Now()}) })
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t := s.tickets[id-1]
+	t.replies = append(t.replies, reply{text, s.Now()})
+	if s.chatIdle == 0 {
+		t.updated = s.Now()
+		return
+	}
+	replies := len(t.replies)
+	time.AfterFunc(s.chatIdle, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if len(t.replies) == replies {
+			t.updated = s.Now()
+		}
+	})
 }
 
 func (t *Ticket) isListed() bool { return !t.Deleted && !time.Now().Before(t.listed) }

@@ -1,12 +1,14 @@
 package desktest
 
 import (
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"strconv"
@@ -32,7 +34,7 @@ type zendesk struct {
 // Zendesk returns an account on the Team plan. A ticket's requester has the ticket's id.
 func Zendesk() *StandIn {
 	s := &StandIn{
-		Limit: 200, JobTime: 5 * time.Second, Client: http.DefaultClient, window: time.Minute,
+		Limit: 200, JobTime: 5 * time.Second, Client: http.DefaultClient, window: time.Minute, chatIdle: 10 * time.Minute,
 		routes: http.NewServeMux(), calls: map[string]int{}, tokens: map[string]time.Time{}, sign: signAsZendesk, retry: retryAsZendesk,
 		limited: func(w http.ResponseWriter, now, reset time.Time) {
 			w.Header().Set("Retry-After", fmt.Sprint(int(reset.Sub(now).Seconds())+1))
@@ -152,7 +154,9 @@ func (z *zendesk) conversationLog(w http.ResponseWriter, r *http.Request) {
 	for _, m := range t.replies {
 		events = append(events, message("user", m.text, m.at))
 	}
-	answer(w, http.StatusOK, object{"events": events[:min(len(events), maxBulk)], "meta": object{"has_more": len(events) > maxBulk}})
+	from, _ := strconv.Atoi(r.FormValue("page[after]"))
+	to := min(len(events), from+maxBulk)
+	answer(w, http.StatusOK, object{"events": events[from:to], "meta": object{"has_more": to < len(events), "after_cursor": fmt.Sprint(to)}})
 }
 
 func asZendeskUser(t *Ticket) object {
@@ -171,23 +175,30 @@ func (z *zendesk) showMany(field string, form func(*Ticket) object) http.Handler
 	}
 }
 
+// listOrders has, for each order of the list of tickets, the number by which it falls. A cursor is such a number.
+var listOrders = map[string]func(*Ticket) int{
+	"-id":         func(t *Ticket) int { return t.id },
+	"-updated_at": func(t *Ticket) int { return int(t.updated.Unix())<<24 + t.id },
+}
+
 func (z *zendesk) list(w http.ResponseWriter, r *http.Request) {
 	size, _ := strconv.Atoi(r.FormValue("page[size]"))
-	if r.FormValue("sort") != "-id" || size < 1 || size > maxBulk {
+	rank := listOrders[r.FormValue("sort")]
+	if rank == nil || size < 1 || size > maxBulk {
 		answer(w, http.StatusBadRequest, object{"error": "InvalidPaginationParameter"})
 		return
 	}
-	next, err := strconv.Atoi(r.FormValue("page[after]"))
+	cursor, err := strconv.Atoi(r.FormValue("page[after]"))
 	if err != nil {
-		next = len(z.tickets)
+		cursor = math.MaxInt
 	}
+	rest := slices.DeleteFunc(slices.Clone(z.tickets), func(t *Ticket) bool { return !t.isListed() || rank(t) >= cursor })
+	slices.SortFunc(rest, func(a, b *Ticket) int { return cmp.Compare(rank(b), rank(a)) })
 	var page []object
-	for ; next > 0 && len(page) < size; next-- {
-		if t := z.tickets[next-1]; t.isListed() {
-			page = append(page, asZendeskTicket(t))
-		}
+	for _, t := range rest[:min(len(rest), size)] {
+		page, cursor = append(page, asZendeskTicket(t)), rank(t)
 	}
-	answer(w, http.StatusOK, object{"tickets": page, "meta": object{"has_more": next > 0, "after_cursor": fmt.Sprint(next)}})
+	answer(w, http.StatusOK, object{"tickets": page, "meta": object{"has_more": len(rest) > size, "after_cursor": fmt.Sprint(cursor)}})
 }
 
 func (z *zendesk) comments(w http.ResponseWriter, r *http.Request) {

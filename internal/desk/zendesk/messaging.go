@@ -34,31 +34,40 @@ func (z *Zendesk) asChat(id int64, t desk.Ticket) desk.Ticket {
 	return t
 }
 
-// messages returns what the customer wrote in the first 100 events of a ticket's conversation log.
+// logEvent is an entry of a ticket's conversation log.
+type logEvent struct {
+	Created time.Time `json:"created_at"`
+	Author  struct {
+		Type string `json:"type"`
+	} `json:"author"`
+	// A comment, such as the title, has neither of these. A filled form has the second.
+	Content struct {
+		Text string `json:"text"`
+		Form string `json:"textFallback"`
+	} `json:"content"`
+}
+
+// messages returns what the customer wrote in a ticket's conversation log.
 func (z *Zendesk) messages(ctx context.Context, id int64) (messages []desk.Message, err error) {
-	var log struct {
-		Events []struct {
-			Created time.Time `json:"created_at"`
-			Author  struct {
-				Type string `json:"type"`
-			} `json:"author"`
-			// A comment, such as the title, has neither of these. A filled form has the second.
-			Content struct {
-				Text string `json:"text"`
-				Form string `json:"textFallback"`
-			} `json:"content"`
-		} `json:"events"`
-	}
 	query := url.Values{"sort": {"created_at"}, "page[size]": {"100"}}
-	err = z.call(ctx, http.MethodGet, fmt.Sprintf("/api/v2/tickets/%d/conversation_log?%s", id, query.Encode()), nil, &log)
-	if vendorapi.Status(err) == http.StatusNotFound {
-		return nil, nil
-	}
-	for _, e := range log.Events {
-		text := cmp.Or(e.Content.Text, e.Content.Form)
-		if text != "" && (e.Author.Type == "user" || e.Author.Type == "end-user") {
-			messages = append(messages, desk.Message{Text: text, At: e.Created})
+	for {
+		var page struct {
+			Events []logEvent `json:"events"`
+			Meta   cursor     `json:"meta"`
 		}
+		err = z.call(ctx, http.MethodGet, fmt.Sprintf("/api/v2/tickets/%d/conversation_log?%s", id, query.Encode()), nil, &page)
+		if vendorapi.Status(err) == http.StatusNotFound {
+			return nil, nil
+		}
+		for _, e := range page.Events {
+			text := cmp.Or(e.Content.Text, e.Content.Form)
+			if text != "" && (e.Author.Type == "user" || e.Author.Type == "end-user") {
+				messages = append(messages, desk.Message{Text: text, At: e.Created})
+			}
+		}
+		if err != nil || !page.Meta.More {
+			return messages, err
+		}
+		query.Set("page[after]", page.Meta.After)
 	}
-	return messages, err
 }

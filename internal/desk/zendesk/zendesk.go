@@ -12,7 +12,6 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"math"
 	"net/http"
 	"net/url"
 	"slices"
@@ -101,42 +100,11 @@ type ticket struct {
 	Status      string    `json:"status"`
 	Requester   int64     `json:"requester_id"`
 	Created     time.Time `json:"created_at"`
-	Updated     string    `json:"updated_at"`
+	Updated     time.Time `json:"updated_at"`
 	Messaging   bool      `json:"from_messaging_channel"`
 	Via         struct {
 		Channel any `json:"channel"`
 	} `json:"via"`
-}
-
-// Since pages back from the newest ticket. An imported ticket has a new id and an old time, so a page of old ones
-// ends the list only if it reaches the mark's own ticket.
-func (z *Zendesk) Since(ctx context.Context, from desk.Mark) (arrivals []desk.Arrival, err error) {
-	last, err := strconv.ParseInt(from.Last, 10, 64)
-	if err != nil {
-		last = math.MaxInt64
-	}
-	query := url.Values{"sort": {"-id"}, "page[size]": {"100"}}
-	for {
-		var page struct {
-			Tickets []ticket `json:"tickets"`
-			Meta    struct {
-				More  bool   `json:"has_more"`
-				After string `json:"after_cursor"`
-			} `json:"meta"`
-		}
-		if err := z.call(ctx, http.MethodGet, "/api/v2/tickets?"+query.Encode(), nil, &page); err != nil {
-			return nil, err
-		}
-		recent, reached := false, false
-		for _, t := range page.Tickets {
-			recent, reached = recent || !t.Created.Before(from.Time), reached || t.ID <= last
-			arrivals = append(arrivals, desk.Arrival{ID: fmt.Sprint(t.ID), Created: t.Created})
-		}
-		if reached && !recent || !page.Meta.More {
-			return arrivals, nil
-		}
-		query.Set("page[after]", page.Meta.After)
-	}
 }
 
 // Read takes two calls: one for the tickets, and one for their requesters.
@@ -171,7 +139,7 @@ func (z *Zendesk) Read(ctx context.Context, ids []string) (map[string]desk.Ticke
 	for _, t := range found.Tickets {
 		u := users[t.Requester]
 		read := desk.Ticket{
-			Subject: t.Subject, Body: t.Description, Version: t.Updated, Closed: t.Status == "closed",
+			Subject: t.Subject, Body: t.Description, Version: t.Updated.Format(time.RFC3339Nano), Closed: t.Status == "closed",
 			Name: u.Name, Participant: u.ExternalID, Zone: cmp.Or(u.IANAZone, u.Zone),
 		}
 		if t.isChat() {
