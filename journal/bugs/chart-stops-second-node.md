@@ -12,4 +12,8 @@
 
 **Cost.** An upgrade that is the repair needs one more value.
 
-**What failed, or is left.** `OnDelete` would also cover `helm rollback`, `kubectl rollout restart` and a node that fails during the roll, but an upgrade would then restart nothing. Those cases are open.
+**The second fix.** That left `helm rollback`, `kubectl rollout restart` and Argo CD. A ValidatingAdmissionPolicy now refuses any change to the set's pods while some are not ready. One annotation overrides both guards, in place of the value. The same step of the test shows it. It costs a cluster administrator's rights at the install.
+
+**What failed.** With `OnDelete`, an upgrade would restart nothing. I first built a policy on the deletion of pods, with the set as its parameter, which would also have held a roll during which a node fails. In the test, which reinstalls the chart first, it let a second node be stopped. Kubernetes' issue 130887 says that an API server loses track of a built-in kind of parameter once a policy has been made anew. I did not prove that this was the cause, but a stale parameter could as well hold every roll for good.
+
+**What is left.** A node that fails during a roll is a second fault, and shards then wait until one of the two is back. Before Kubernetes 1.30 only `helm upgrade` is guarded.

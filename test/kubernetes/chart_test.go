@@ -167,12 +167,22 @@ func restore(k *kubelet) {
 }
 
 func upgradeWithANodeDown(k *kubelet) {
+	upgrade := "helm upgrade" + chart + "--reset-then-reuse-values --set "
+	k.sh(upgrade + "nodes.image=$IMAGE-next --wait")
 	// With every machine cordoned, the pod that replaces the first node has nowhere to run.
 	k.sh(`kubectl get nodes -o name | xargs kubectl cordon
 		kubectl delete pod freezeframe-node-0
 		kubectl wait --timeout 5m --for jsonpath={.status.readyReplicas}=2 statefulset/freezeframe-node`)
-	upgrade := "helm upgrade" + chart + "--reset-then-reuse-values --set "
+	const others = "kubectl get pods freezeframe-node-{1,2} --ignore-not-found -o custom-columns=:.metadata.uid,:.metadata.deletionTimestamp"
+	before := k.sh(others)
 	k.sh(upgrade + "edges.maxReplicas=30")
-	k.wantOutput("! "+upgrade+"nodes.image=$IMAGE-next,nodes.repairInRevision=2", "of 3 nodes are ready.*repairInRevision=3")
-	k.sh(upgrade + "nodes.image=$IMAGE-next,nodes.repairInRevision=3")
+	const restart = "kubectl rollout restart statefulset/freezeframe-node"
+	const accept = "kubectl -n default annotate --overwrite statefulset freezeframe-node freezeframe/repair=2"
+	for _, roll := range []string{upgrade + "nodes.image=$IMAGE", "helm rollback freezeframe 1", restart} {
+		k.wantOutput("! "+roll, "not all nodes are ready.*"+accept)
+	}
+	if now := k.sh(others); now != before {
+		k.Fatalf("with one node down, a roll has stopped another. They were\n%s\nand are\n%s", before, now)
+	}
+	k.sh(accept + "\n" + upgrade + "nodes.image=$IMAGE")
 }

@@ -26,8 +26,8 @@ nodes:
   image: ""
   # Remove a node with "freezeframe member" before you lower this.
   replicas: 3
-  # An upgrade that restarts the nodes is refused while one is not ready, unless it makes this revision of the release.
-  repairInRevision: 0
+  # Refuses any roll while a node is not ready, from Kubernetes 1.30 on. Turn it off if you may not make a ValidatingAdmissionPolicy.
+  guardRolls: true
   # Spreads the nodes evenly over zones. Turn it off if the machines have no label topology.kubernetes.io/zone.
   zones: true
   # Turn it off only for a trial: a machine with two nodes can take a shard's majority with it.

@@ -3,16 +3,7 @@
 {{- if and $nodes.zones (gt (int $nodes.replicas) 3) (semverCompare "<1.35.0-0" .Capabilities.KubeVersion.Version) }}
 {{- fail "before Kubernetes 1.35 a pod is not told its zone, so with more than three nodes one zone could hold a shard's majority; set nodes.zones=false to accept that" }}
 {{- end }}
-{{- /* A Parallel set replaces its highest pod whatever the state of the others, and no disruption budget applies to that.
-The override names one revision, as Helm would carry a plain switch into every later upgrade. */}}
-{{- $running := lookup "apps/v1" "StatefulSet" .Release.Namespace (print .Release.Name "-node") }}
-{{- $ready := dig "status" "readyReplicas" 0 $running | int }}
-{{- $wanted := dig "spec" "replicas" 0 $running | int }}
 {{- $pod := include "freezeframe.nodePod" . }}
-{{- $rolls := ne (sha256sum $pod) (dig "metadata" "annotations" "freezeframe/pod" "" $running) }}
-{{- if and $rolls (gt $ready 0) (lt $ready $wanted) (ne (int $nodes.repairInRevision) .Release.Revision) }}
-{{- fail (printf "only %d of %d nodes are ready, and an upgrade may stop another, which leaves shards without a majority. Wait for them, or if this upgrade is their repair, accept that with --set nodes.repairInRevision=%d" $ready $wanted .Release.Revision) }}
-{{- end }}
 apiVersion: v1
 kind: ServiceAccount
 metadata:
