@@ -27,8 +27,9 @@ const (
 	// driftPerMillion is how fast an exchange loses its worth. The server assumes the same.
 	driftPerMillion = 200
 	// An exchange is asked for every eagerGap until there are enough to choose from, then every calmGap.
+	// Where the steady clock is slewed too, that keeps reports within a second of their place.
 	eagerGap = time.Second
-	calmGap  = 30 * time.Second
+	calmGap  = 9 * time.Second
 	// believedWithin is how far, in ms, the server allows a clock to be off in a report with no exchange.
 	believedWithin = 3000
 	// A slow link has several questions under way.

@@ -50,7 +50,7 @@ func TestTheShortestRoundTripsAreKeptUntilTheyAge(t *testing.T) {
 	if got := roundTrips(); got != 20+30+40+50 {
 		t.Errorf("kept %+v", d.exchanges)
 	}
-	for range 20 {
+	for end := d.now.steady + 600_000; d.now.steady < end; {
 		d.exchange(100)
 	}
 	if got := roundTrips(); got != 4*100 {

@@ -12,10 +12,10 @@ internal const val LONGEST_VISIBLE_MS = 10_000
 /** How fast an exchange loses its worth. The server assumes the same. */
 private const val DRIFT = 200e-6
 
-/** Exchanges are made at each report until there are enough to choose from, and then seldom. */
+/** Exchanges are made at each report until there are enough to choose from, and then with each message of gathered reports. */
 private const val MAX_EXCHANGES = 4
 private const val EAGER_GAP_MS = 500
-private const val CALM_GAP_MS = 30_000
+private const val CALM_GAP_MS = 9000
 
 /** A slow link has several questions under way. */
 private const val OPEN_QUESTIONS = 16

@@ -30,8 +30,9 @@ var defaultTimeouts = timeouts{
 	// Together they outlast the 600 s and 900 s for which Google's and Cloudflare's balancers reuse a connection.
 	linger: 810 * time.Second,
 	ack:    10 * time.Second,
-	// A write costs as much as five reads, and no person waits for it. This outlasts the 30 s between a client's time
-	// exchanges, so acks ride on those. The price is that a client takes this much longer to notice a server that hangs.
+	// A write costs as much as five reads, and no person waits for it. This outlasts the gap between any client's time
+	// exchanges, which is up to 30 s, so acks ride on those.
+	// The price is that a client takes this much longer to notice a server that hangs.
 	crowdedAck: 35 * time.Second,
 	close:      2 * time.Second,
 	turn:       6 * time.Second, // a client gives a Welcome 10 s

@@ -10,9 +10,12 @@ export const LONGEST_HIDDEN_MS = 90_000;
 export const LONGEST_VISIBLE_MS = 10_000;
 /** How fast an exchange loses its worth. The server assumes the same. */
 const DRIFT = 200e-6;
-/** Exchanges are made at each report until there are enough to choose from, and then seldom. */
+/**
+ * Exchanges are made at each report until there are enough to choose from, and then with each message of gathered reports.
+ * Where the steady clock is slewed too, reports are then misplaced by less than a second.
+ */
 const EAGER_GAP_MS = INTERVAL_MS / 2;
-const CALM_GAP_MS = 30_000;
+const CALM_GAP_MS = 9000;
 /** A slow link has several questions under way. */
 const OPEN_QUESTIONS = 16;
 /** How far the server allows a clock to be off in a report with no exchange. */

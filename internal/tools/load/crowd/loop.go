@@ -17,7 +17,7 @@ const (
 	// One session in promptEvery asks for its acks at once, which shows how long saving takes.
 	promptEvery = 100
 	// askTimeEvery is how many reports lie between a session's time exchanges, as in package client.
-	askTimeEvery = 30
+	askTimeEvery = 10
 	// lookEvery is the longest, in ms, that a session goes without a look at its server's silence.
 	lookEvery = 2000
 	// packedMessageBytes is the size at which a message of several sessions is closed.
