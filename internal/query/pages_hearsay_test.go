@@ -2,35 +2,68 @@ package query_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/query/offline"
 	"example.com/freezeframe/report"
 )
 
-// The sender is a telephone, which makes no reports. Its listeners say when it is muted.
-func TestASummaryDoesNotCountAMuteThatOnlyTheViewersReport(t *testing.T) {
-	if knownbug.Expect(t, "the summary has") {
-		return
-	}
-	m := meeting{people: 6, senders: 1, seconds: 120, noCameras: true, muted: map[int]runs{0: {{30, 90}}}}
-	rooms := offline.New(offline.Options{})
+// withTelephone plays a meeting whose first sender makes no reports. Told says when a listener reports that sender as muted.
+func (m meeting) withTelephone(told func(listener int, second int64) bool) *query.Service {
+	rooms := offline.New(offline.Options{LaneSize: 25})
 	for i := 1; i < m.people; i++ {
 		s := report.Session{ID: fmt.Sprint("s-", i), Participant: person(i), JoinedAt: start}
 		orPanic(0, rooms.AddSession("1", &s))
 		for second := range m.seconds {
 			r := m.report(i, second)
-			r.Received[0].SenderMuted = report.FlagIf(m.muted[0].has(second))
+			for j := range r.Received {
+				r.Received[j].SenderMuted = report.FlagIf(r.Received[j].From == person(0) && told(i, second))
+			}
 			orPanic(0, rooms.AddReport("1", s.ID, r))
 		}
 	}
-	if v := orPanic(rooms.Service().Verdict(t.Context(), "1", person(1), m.span(), query.Options{})); v.Side != verdict.None {
-		t.Fatalf("the verdict is %q", v.Sentence)
+	return rooms.Service()
+}
+
+func TestNoPageCountsAMuteThatOnlyTheViewersReport(t *testing.T) {
+	for name, m := range map[string]meeting{
+		"a telephone":              {people: 6, senders: 1, seconds: 120, noCameras: true, muted: map[int]runs{0: {{30, 90}}}},
+		"mutes that are far apart": {people: 6, senders: 1, seconds: 900, muted: map[int]runs{0: {{30, 40}, {145, 160}, {590, 620}, {850, 860}}}},
+		"an estimated gallery":     {people: 31, senders: 30, seconds: 90, muted: map[int]runs{0: {{30, 50}}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			service := m.withTelephone(func(_ int, second int64) bool { return m.muted[0].has(second) })
+			if v := orPanic(service.Verdict(t.Context(), "1", person(1), m.span(), query.Options{})); v.Side != verdict.None {
+				t.Fatalf("the verdict is %q", v.Sentence)
+			}
+			if got := orPanic(service.Summary(t.Context(), "1", m.span())); got.LostMs > 0 || len(got.Episodes) > 0 {
+				t.Errorf("the summary has %d ms lost, and the episodes %+v", got.LostMs, got.Episodes)
+			}
+			for _, step := range []int64{1000, 30_000} {
+				chart := orPanic(service.Timeline(t.Context(), "1", query.View{Span: m.span(), Step: step}))
+				if slices.Max(chart.Everyone.Hit) > 0 || len(chart.Episodes) > 0 || chart.Estimated != (m.senders > 1) {
+					t.Errorf("in steps of %d ms (estimated: %v), %v are hit, and the episodes are %+v", step, chart.Estimated, chart.Everyone.Hit, chart.Episodes)
+				}
+			}
+		})
 	}
-	if got := orPanic(rooms.Service().Summary(t.Context(), "1", m.span())); got.LostMs > 0 || len(got.Episodes) > 0 {
-		t.Errorf("the summary has %d ms lost, and the episodes %+v", got.LostMs, got.Episodes)
+}
+
+func TestOneListenersWordOfAMuteHidesNobodyElsesLoss(t *testing.T) {
+	m := meeting{people: 6, senders: 1, seconds: 120, noCameras: true, muted: map[int]runs{0: {{30, 50}}}}
+	service := m.withTelephone(func(listener int, _ int64) bool { return listener == 1 })
+	if got := orPanic(service.Summary(t.Context(), "1", m.span())); got.AffectedPeople < 4 {
+		t.Errorf("the summary has %d hit", got.AffectedPeople)
+	}
+}
+
+func TestATelephonesLossAfterItsMuteIsCounted(t *testing.T) {
+	m := meeting{people: 6, senders: 1, seconds: 120, noCameras: true, muted: map[int]runs{0: {{30, 50}}}, uplink: map[int]runs{0: {{60, 70}}}}
+	service := m.withTelephone(func(_ int, second int64) bool { return m.muted[0].has(second) })
+	if got := orPanic(service.Summary(t.Context(), "1", m.span())); got.LostMs < 5*8000 || got.LostMs > 5*11_000 {
+		t.Errorf("five lost ten seconds each, and the summary has %d ms", got.LostMs)
 	}
 }

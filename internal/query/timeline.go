@@ -181,7 +181,7 @@ const (
 	withSearch
 )
 
-// look takes one round. It takes a second if the lanes do not all watch the same few senders.
+// look takes one round. It takes a second if the lanes do not all watch the same few senders, and more if a sender who makes no reports was lost.
 func (v *visit) look(need needs) (*sight, error) {
 	q := &scan.CrowdQuestion{Grid: v.grid, Cells: v.grid.Cells(need&withSearch != 0), Census: need&withCensus != 0}
 	if q.Cells.Span != v.grid.Span {
@@ -209,7 +209,8 @@ func (v *visit) look(need needs) (*sight, error) {
 		}
 	}
 	s.senders = slices.DeleteFunc(answer.Uplinks, func(u timeline.Uplink) bool { return !slices.Contains(senders, u.Participant) })
-	return s, nil
+	s.Hearsay, err = v.hearsay(s)
+	return s, err
 }
 
 // Moment shows a room in the second that holds a time.

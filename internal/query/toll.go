@@ -77,6 +77,9 @@ func (v *visit) toll(s *sight, q *timeline.TollQuestion) (_ *timeline.Toll, err 
 	}
 	senders, streams := tolledStreams(s.series, q.Faults)
 	q.Streams = streams
+	for i := range streams {
+		streams[i].Airtime = s.Hearsay[streams[i].Stream]
+	}
 	exposed := make([][]string, len(q.Faults))
 	around := q.Span.Widen(searchMargin, searchMargin)
 	for from := around.From; from < around.To && len(senders) > 0; from += airtimeMs {

@@ -43,6 +43,7 @@ func (q *Search) spikesOf(grid *window.Grid, all []window.Series) (spikes []spik
 		series := &all[i]
 		if i == 0 || series.Stream != all[i-1].Stream {
 			off, sparse = q.Senders[series.From].idleFor(series.Stream, reachedAny(grid, all, series.Stream))
+			off = append(off, q.hearsay[series.Stream]...)
 			// Reports straddle the seconds, and a picture takes a key frame to come back.
 			if series.Kind != report.Audio {
 				off = append(off, sparse...)

@@ -139,6 +139,11 @@ func (q *Search) mutedDuring(span clock.Span) (muted []window.Stream) {
 			}
 		}
 	}
+	for stream, off := range q.hearsay {
+		if stream.Kind == report.Audio && off.Overlap(span) > 0 {
+			muted = append(muted, stream)
+		}
+	}
 	return muted
 }
 
@@ -161,7 +166,7 @@ func (q *Search) mayIdle(e *Episode, stream window.Stream) bool {
 // idleTicks is when a stream's silence or freezes say nothing of the way to its viewers.
 func (q *Search) idleTicks(stream window.Stream, p *window.Probe, lost bool) (idle window.Ticks) {
 	off, sparse := q.Senders[stream.From].idle(stream)
-	for _, span := range off {
+	for _, span := range append(off, q.hearsay[stream]...) {
 		idle |= p.Ruler.Ticks(span.Widen(0, report.DefaultDur))
 	}
 	if q.bookPauses[stream] {

@@ -3,6 +3,7 @@ package episode
 import (
 	"slices"
 
+	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/report"
 )
@@ -12,19 +13,34 @@ import (
 
 // mutedByHearsay returns when the stream was off by its viewer's word. The sender may be nil.
 func (v *viewing) mutedByHearsay(from *Sender) spans {
-	if from != nil && len(from.reported) > 0 {
+	if from.speaksForItself() {
 		return nil
 	}
-	var muted []clock.Span
-	for _, e := range v.entries {
-		r := &v.account.Reports[e.report]
-		if r.Received[e.track].SenderMuted.On() && !outOfTouch(r) {
-			// The news of a mute may come a report later than its silence.
-			muted = appendSpan(muted, r.Interval().Widen(switchMs+report.DefaultDur, switchMs))
-		}
+	muted := v.timesWhen(func(r *account.Placed, t *report.Received) bool { return t.SenderMuted.On() && inTouch(r, t) })
+	for i := range muted {
+		// The news of a mute may come a report later than its silence.
+		muted[i] = muted[i].Widen(switchMs+report.DefaultDur, switchMs)
 	}
 	return unite(muted)
 }
+
+// speaksForItself reports whether the sender's reports say what they sent. The sender may be nil.
+func (s *Sender) speaksForItself() bool { return s != nil && len(s.reported) > 0 }
+
+// timesWhen returns the time of the reports on the stream that pass a test.
+func (v *viewing) timesWhen(test func(*account.Placed, *report.Received) bool) spans {
+	var times []clock.Span
+	for _, e := range v.entries {
+		if r := &v.account.Reports[e.report]; test(r, &r.Received[e.track]) {
+			times = appendSpan(times, r.Interval())
+		}
+	}
+	return unite(times)
+}
+
+func inTouch(r *account.Placed, _ *report.Received) bool { return !outOfTouch(r) }
+
+func anyReport(*account.Placed, *report.Received) bool { return true }
 
 // heldByHearsay reports whether, all through a silence, the viewer heard the relay and had been told that the track was off.
 // If its sender says that it was on, the platform may have held it back on purpose, which is no fault of the relay's.

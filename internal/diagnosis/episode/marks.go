@@ -39,11 +39,7 @@ func Airtimes(accounts []account.Account, during clock.Span, grid *window.Grid, 
 		}
 		off, sparse := s.idleFor(stream, reachedAny(grid, series, stream))
 		if stream.Kind != report.Audio {
-			// A picture takes a key frame to come back, and its pause is then booked as a freeze.
-			off = unite(append(off, sparse...))
-			for i := range off {
-				off[i] = off[i].Widen(0, twoReportsMs)
-			}
+			off = untilPictureIsBack(append(off, sparse...))
 		}
 		if paused := s.pausesOf(stream); paused.bookedBy(grid, audiences[stream]) {
 			off = append(off, paused.times().widen(report.DefaultDur-switchMs/2)...)
@@ -56,6 +52,15 @@ func Airtimes(accounts []account.Account, during clock.Span, grid *window.Grid, 
 			Stranded: s.timesOf(stream).stranded.within(part),
 		}
 	}
+}
+
+// untilPictureIsBack prolongs a picture's pauses. It takes a key frame to come back, and its pause is then booked as a freeze.
+func untilPictureIsBack(pauses []clock.Span) spans {
+	off := unite(pauses)
+	for i := range off {
+		off[i] = off[i].Widen(0, twoReportsMs)
+	}
+	return unite(off)
 }
 
 // bookedBy reports whether more of an audience was hit during the pauses than has trouble of its own. Only some of its browsers may book them.

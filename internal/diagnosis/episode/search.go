@@ -46,7 +46,9 @@ type Search struct {
 	Episodes  []*Episode
 	// bookPauses holds the streams of speech in which viewers book the sender's pauses as lost.
 	bookPauses map[window.Stream]bool
-	pending    []*pendingGrid
+	// hearsay has when viewers were told that the streams of senders who make no reports were off.
+	hearsay map[window.Stream]spans
+	pending []*pendingGrid
 	// pendingProbes go with the next round too.
 	pendingProbes []*pendingProbe
 	// audience is how the person's streams fared, or everybody's, once that is asked for.
@@ -68,7 +70,10 @@ type Search struct {
 
 // NewSearch starts a search for one person's episodes or, with none named, for the room's.
 func NewSearch(room Room, person string, span clock.Span) *Search {
-	return &Search{Room: room, Person: person, Span: span, Reads: Reads(span), Senders: map[string]*Sender{}, bookPauses: map[window.Stream]bool{}}
+	return &Search{
+		Room: room, Person: person, Span: span, Reads: Reads(span),
+		Senders: map[string]*Sender{}, bookPauses: map[window.Stream]bool{}, hearsay: map[window.Stream]spans{},
+	}
 }
 
 // read fetches other people's accounts, and keeps them as Senders.
@@ -145,6 +150,7 @@ func (q *Search) findAsViewer(audienceNext bool) (err error) {
 				return err
 			}
 			v.measure(q.Senders[v.From], false, false)
+			q.noteHearsay(v.Stream, v.mutedByHearsay(q.Senders[v.From]))
 			q.ExcusedMs = max(q.ExcusedMs, v.excusedDuring(q.Span))
 			if v.findDoubt(q.Senders[v.From]); v.booksPause {
 				q.bookPauses[v.Stream] = true
@@ -211,6 +217,9 @@ func (q *Search) FindInAudience() error {
 		if err := q.readSenders(suspected); err != nil {
 			return err
 		}
+	}
+	if err := q.learnHearsay(&grid, series); err != nil {
+		return err
 	}
 	spikes := q.spikesOf(&grid, series)
 	if q.Person == "" {

@@ -93,10 +93,13 @@ func (q *Search) doubtSwitches(episodes []*Episode, origin int64) []*Episode {
 	for _, s := range episodes {
 		s.Doubtful = s.Doubtful || !slices.ContainsFunc(s.streams, func(stream window.Stream) bool {
 			return !q.Senders[s.From].maySwitchOff(stream, s.Span, s.Span.From < origin+LullMs)
-		}) && (s.Outage && !s.LossFirst || slices.Contains(s.Dark[:], true))
+		}) && s.silent()
 	}
 	return episodes
 }
+
+// silent reports whether an audience's episode may be one in which nothing came.
+func (s *Episode) silent() bool { return s.Outage && !s.LossFirst || slices.Contains(s.Dark[:], true) }
 
 // lostBesideSwitch reports whether a stream's excused damage is more than its sender's switches explain. A flick of a switch excuses
 // several seconds, and people do flick them when a call breaks. No switch loses packets, or holds back speech that was sent with it on.

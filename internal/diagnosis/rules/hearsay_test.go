@@ -4,13 +4,9 @@ import (
 	"testing"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
-	"example.com/freezeframe/internal/lib/knownbug"
 )
 
 func TestASendersTicketBlamesNoRelayForATrackThatItsViewersKnewAsMuted(t *testing.T) {
-	if knownbug.Expect(t, "blames the relay") {
-		return
-	}
 	accounts := parseScene(t, "v1..4 relay=a responses=yes\nhost relay=a sends=mic,cam responses=yes\n20..30 feed host a\n20..31 said-muted host").play()
 	if v := judgeEveryWay(t, accounts, "host", wholeSpan); v.Side == verdict.Relay {
 		t.Errorf("it blames the relay: %s", v.Sentence)

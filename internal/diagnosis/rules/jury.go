@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/episode"
@@ -197,6 +198,6 @@ type jurorsRoom struct {
 }
 
 func (r jurorsRoom) Round(q Question) (Answer, error) {
-	q.Juror = r.participant
+	q.Juror = cmp.Or(q.Juror, r.participant)
 	return r.Room.Round(q)
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/rules"
 	"example.com/freezeframe/internal/lane/window"
 )
@@ -35,6 +36,8 @@ type Crowd struct {
 	first   int64             // the cells' step at which the grid begins
 	streams [][]window.Series // each stream's, by relay
 	more    [][]window.Series // those that are not shown
+	// Hearsay has what viewers were told of the streams whose senders make no reports.
+	Hearsay map[window.Stream]episode.Airtime
 	// whileOff has, for the steps whose seconds were read, the ms of trouble that each stream had on each relay while it was off.
 	whileOff map[int]map[place]int64
 }

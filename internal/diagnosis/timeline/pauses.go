@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/stat"
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/window"
 )
 
@@ -41,6 +42,11 @@ func (s sending) in(step int) airing {
 
 func (c *Crowd) sending(stream window.Stream, senders []Uplink) (s sending) {
 	seconds := Grid{Span: c.grid.Span, Step: second}
+	if told, known := c.Hearsay[stream]; known {
+		// The viewers' word stands in for a session that only says when it was off.
+		u := Uplink{Participant: stream.From, Reports: make([]int, c.grid.Steps()), Off: map[string][]clock.Span{stream.Track: told.Off}}
+		senders = append(slices.Clip(senders), u)
+	}
 	for i := range senders {
 		u := &senders[i]
 		if u.Participant != stream.From {

@@ -1,0 +1,201 @@
+package episode
+
+import (
+	"maps"
+	"slices"
+
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/report"
+)
+
+// An audience's counts do not say what it was told of a mute. But a platform tells all viewers alike, so a few of those who
+// were hit can speak for the rest. These informants are read just as their own tickets would read them (hearsay_mutes.go).
+
+const (
+	// informants is how many speak for an audience, so that one broken client does not.
+	informants = 3
+	// inquiryMs of their reports are read at once, as a sender who mutes once soon does so again.
+	inquiryMs = 120_000
+	// mostInquiries bounds a search, as a client can name any number of senders. It is twice what an hour of mutes takes.
+	mostInquiries = 64
+)
+
+// informant is all that one session watched.
+type informant []*viewing
+
+func (in informant) on(stream window.Stream) *viewing {
+	if i, found := slices.BinarySearchFunc(in, stream, (*viewing).Compare); found {
+		return in[i]
+	}
+	return nil
+}
+
+func (in informant) wasTold() bool {
+	return slices.ContainsFunc(in, func(v *viewing) bool { return len(v.mutedByHearsay(nil)) > 0 })
+}
+
+// inquire reads the first few of some who were hit. It stops once most of them are known to have heard of no mute.
+func (q *Search) inquire(hit []window.Sufferer, ends clock.Span) (all []informant, _ error) {
+	untold := 0
+	for i := 0; i < min(len(hit), informants) && 2*untold < informants; i++ {
+		who := hit[i].Participant
+		accounts, err := q.fetchOthers(Question{People: []string{who}, Ends: ends, Sampled: map[string][]string{who: {hit[i].Session}}, Juror: who})
+		if err != nil {
+			return nil, err
+		}
+		var in informant
+		for _, a := range cleaned(accounts) {
+			if a.Session.ID == hit[i].Session {
+				in = viewingsOf(&a)
+			}
+		}
+		if !in.wasTold() {
+			untold++
+		}
+		all = append(all, in)
+	}
+	return all, nil
+}
+
+// toldOf returns when at least half of the informants who could know had heard that a stream was off, and when any of them watched it.
+func toldOf(stream window.Stream, all []informant) (told, watched spans) {
+	var claimed spans
+	votes := map[int64]int{}
+	vote := func(times spans, weight int) {
+		for _, span := range times {
+			votes[span.From] += weight
+			votes[span.To] -= weight
+		}
+	}
+	for _, in := range all {
+		if v := in.on(stream); v != nil {
+			muted := v.mutedByHearsay(nil)
+			vote(muted, 1)
+			vote(v.timesWhen(inTouch).minus(muted), -1)
+			claimed, watched = append(claimed, muted...), append(watched, v.timesWhen(anyReport)...)
+		}
+	}
+	times, sum := slices.Sorted(maps.Keys(votes)), 0
+	for i := 1; i < len(times); i++ {
+		sum += votes[times[i-1]]
+		if sum >= 0 {
+			told = append(told, clock.Span{From: times[i-1], To: times[i]})
+		}
+	}
+	return unite(told).within(unite(claimed)), unite(watched)
+}
+
+// learnHearsay finds out when the audience was told that senders who make no reports had their tracks off. The grid has steps of a second.
+func (q *Search) learnHearsay(grid *window.Grid, all []window.Series) error {
+	all = slices.DeleteFunc(slices.Clone(all), func(s window.Series) bool {
+		return q.Senders[s.From].speaksForItself() || !slices.ContainsFunc(s.Cells, mayBeMute)
+	})
+	asked, inquiries := map[window.Stream]spans{}, 0
+	for _, series := range all {
+		for _, c := range series.Cells {
+			second := secondOf(grid, c)
+			if !mayBeMute(c) || asked[series.Stream].Overlap(second) > 0 || inquiries == mostInquiries {
+				continue
+			}
+			inquiries++
+			found, err := q.informantsOn(&series, second)
+			if err != nil {
+				return err
+			}
+			asked[series.Stream] = unite(append(asked[series.Stream], second))
+			for i := range all {
+				if stream := all[i].Stream; i == 0 || stream != all[i-1].Stream {
+					told, watched := toldOf(stream, found)
+					q.noteHearsay(stream, told)
+					asked[stream] = unite(append(asked[stream], watched...))
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func mayBeMute(c window.Cell) bool { return spiking(c) || hitsMinority(c, 1) }
+
+// informantsOn reads some of a relay's viewers who lacked a stream in one second.
+func (q *Search) informantsOn(series *window.Series, second clock.Span) ([]informant, error) {
+	moment := window.Moment{At: (second.From + second.To) / 2, Limit: SampledPeers, Relay: series.Relay, Until: q.Reads.To, Sending: []window.Stream{series.Stream}}
+	answer, err := q.ask(&window.Query{Moments: []window.Moment{moment}})
+	if err != nil {
+		return nil, err
+	}
+	hit := slices.DeleteFunc(slices.Clone(answer.Moments[0].Sufferers), func(s window.Sufferer) bool {
+		return !slices.Contains(s.Streams, series.Stream) || len(s.Streams) > window.MaxWitnessTracks
+	})
+	return q.inquire(hit, second.Widen(LullMs, inquiryMs))
+}
+
+func (q *Search) noteHearsay(stream window.Stream, told spans) {
+	if len(told) > 0 {
+		q.hearsay[stream] = unite(append(told, q.hearsay[stream]...))
+	}
+}
+
+// Hearsay returns when, by what their viewers were told, the streams of some senders who make no reports had nothing to lose.
+// It holds a grid of the span's seconds in memory.
+func Hearsay(room Room, senders []string, span clock.Span) (map[window.Stream]Airtime, error) {
+	q, grid := NewSearch(room, "", span), AudienceGrid(span)
+	grid.From = senders
+	series, err := q.await(q.askSoon(grid))
+	if err == nil {
+		err = q.read(senders, q.Reads)
+	}
+	if err == nil {
+		err = q.learnHearsay(&grid, grid.WithoutFlood(series))
+	}
+	airtimes := map[window.Stream]Airtime{}
+	for stream, off := range q.hearsay {
+		if stream.Kind != report.Audio {
+			off = untilPictureIsBack(off)
+		}
+		airtimes[stream] = Airtime{Off: off}
+	}
+	return airtimes, err
+}
+
+// DoubtHeld marks those of an audience's episodes as doubtful that their viewers' own tickets would, as they were told that the
+// tracks were off. The episodes are the subject's.
+func (q *Search) DoubtHeld(subject Subject, episodes []*Episode) error {
+	episodes = slices.DeleteFunc(slices.Clone(episodes), func(s *Episode) bool { return s.Doubtful || !s.silent() })
+	if len(episodes) == 0 {
+		return nil
+	}
+	sample := q.sampleOf(subject)
+	for !q.choose(sample) {
+		if _, err := q.askMoments(&window.Query{Moments: []window.Moment{sample.moment}}); err != nil {
+			return err
+		}
+	}
+	all, err := q.inquire(sample.hit, (&Group{Episodes: episodes}).Span().Widen(0, report.DefaultDur))
+	for _, s := range episodes {
+		s.Doubtful = !slices.ContainsFunc(s.streams, func(stream window.Stream) bool {
+			return q.Senders[s.From].failing(stream).Overlap(s.Span) > 0 || !heldFrom(all, stream, s.Span)
+		})
+	}
+	return err
+}
+
+// heldFrom reports whether at least half of the informants who had a silence of a stream in a span were told that it was off.
+func heldFrom(all []informant, stream window.Stream, span clock.Span) bool {
+	held, silent := 0, 0
+	for _, in := range all {
+		var silence []sample
+		if v := in.on(stream); v != nil {
+			silence = slices.DeleteFunc(slices.Clone(v.samples), func(b sample) bool { return !b.Dark() || !b.span.Overlaps(span) })
+		}
+		if len(silence) == 0 {
+			continue
+		}
+		silent++
+		if heldByHearsay(silence) {
+			held++
+		}
+	}
+	return held > 0 && 2*held >= silent
+}
