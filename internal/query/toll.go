@@ -95,6 +95,7 @@ func (v *visit) toll(s *sight, q *timeline.TollQuestion) (_ *timeline.Toll, err 
 		}
 	}
 	for i := range q.Faults {
+		dropMargins(streams, &q.Faults[i])
 		q.Faults[i].Feeds, err = v.feedsLost(q.Faults[i].Span.Intersect(around), exposed[i])
 		if err != nil {
 			return nil, err
@@ -105,6 +106,17 @@ func (v *visit) toll(s *sight, q *timeline.TollQuestion) (_ *timeline.Toll, err 
 		return nil, err
 	}
 	return answer.Toll, nil
+}
+
+// dropMargins lets no margin of a mute excuse what a fault is known to have cost, which is its own senders.
+// A relay may have spared some of its viewers, so its fault names no senders.
+func dropMargins(streams []timeline.Aired, f *timeline.Fault) {
+	for i := range streams {
+		s := &streams[i]
+		if slices.Contains(f.Senders, s.Stream.From) {
+			s.Airtime = s.Airtime.LostIn(f.Span)
+		}
+	}
 }
 
 // addAirtimes reads some senders' reports on a part of a toll's span, adds what they say to their streams, and returns them.

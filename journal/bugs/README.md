@@ -201,7 +201,9 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [A final verdict lacked its incident after a slow look-up](verdict-lacks-incident.md).
 - [Between regions, incidents fell ever further behind](regions-incidents-fall-behind.md).
 - [Ordinary mutes opened an incident on a healthy relay](mutes-convict-relay.md).
-- [A room's pages count a telephone's mute as time lost](pages-count-hearsay-mute.md).
+- [A room's pages counted a telephone's mute as time lost](pages-count-hearsay-mute.md).
+- [Others' cameras that were off counted as lost](cameras-off-count-as-lost.md).
+- [One viewer's own fault hid a slow encoder from the list](juror-hides-slow-encoder.md).
 
 ## The console
 

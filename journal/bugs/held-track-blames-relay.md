@@ -12,4 +12,4 @@
 
 **Cost.** A relay that drops one sender's tracks just as she unmutes, and loses that news too, is no longer blamed. Its reports are the same.
 
-**What failed, or is left.** The sender's own ticket still blames the relay if her app sets no label, as it reads only the audience's totals, which do not count `sender_muted`: `TestASendersTicketBlamesNoRelayForATrackThatItsViewersKnewAsMuted`.
+**The sender's own ticket** still blamed the relay after that, and so did the room's list, as an audience's totals do not count `sender_muted`. Before such totals blame a relay for a silence, [a few viewers are now read](pages-count-hearsay-mute.md), which takes two to four more rounds. `TestASendersTicketBlamesNoRelayForATrackThatItsViewersKnewAsMuted` shows it.

@@ -9,12 +9,15 @@
 | A fault of a second or two next to a mute was everybody's own | An audience is excused for a second longer than one viewer is | That second counts if three quarters lost the speech in it | 68, 119 |
 | A gallery's timeline had nobody hit while somebody reconnected | An estimate counts tracks, and such a session lists none | Where 2% of the reports lack the most watched track, a toll finds the reconnections | 120 |
 | The lesser of two faults was `inconclusive` in the list, and not in its viewers' verdicts | A juror's ticket was on their worst episode, and so said nothing of this one | It is on their worst of that sender | the console's test of an episode inside another |
+| A summary, or the list, lacked a fault of a few seconds beside a mute | Only a viewer's ticket let lost speech outweigh a mute's margin | A sender's report with heavy loss ends the margin for every reader. A second that was spoken throughout can be an episode, and a summary counts all of a sender's episode | 55, 97, 324 |
+| An estimated timeline in long steps, or the list, took a fault after a mute for the wait for a key frame | Each reader widened the mute again, over the time in which the sender reported trouble | None does | 176, 229 |
 
 **Cost.** Such an estimated timeline takes one more round, which goes through the sessions of those steps. It is bounded at 20 million reports, and the worst steps come first. The rows of the relays, and a moment's list of people, do not have those reconnections.
 
-**Still open.** `TestPagesAgreeWithVerdictsOnTheHardestRandomMeetings` has the four of 240 seeds that still fail.
+Seeds up to 1,000 also showed that [cameras which were off counted as lost](cameras-off-count-as-lost.md), and that [a juror could hide a slow encoder](juror-hides-slow-encoder.md). With the last two rows, those made 30 seeds fail.
 
-- In 46, a viewer's verdict is `sender` on the whole minute and `inconclusive` on the episode's own seconds. The list has the second, and names the sender as a suspect.
+**Still open.** `TestPagesAgreeWithVerdictsOnTheHardestRandomMeetings` has the five of 1,000 seeds that still fail.
+
 - In 73, a sender's uplink and their relay fail together. The list has both, as planted, and the verdicts have only the relay.
-- In 176, an estimated timeline in steps of 5 s takes a fault of 3 s after a mute for the wait for a key frame. Without that margin, every mute would show as a fault.
-- In 229, a slide show of 0.9 s after a mute is listed as the viewers' own.
+- In 487, two uplinks on one relay fail together. One sender's own verdict names their uplink. The list is `inconclusive`, like the other 17 verdicts.
+- In 461, 637 and 893, all that a mute leaves of a downlink's fault is one report, with 0.8 s lost. The windows do not keep how much a report lost, so a summary cannot tell that from a hiccup.

@@ -1,11 +1,15 @@
-# A room's pages count a telephone's mute as time lost
+# A room's pages counted a telephone's mute as time lost
 
-**Who found it.** An independent test of the fix for mutes that only viewers report.
+**Found by** an independent test of the fix for mutes that only viewers report.
 
-**How it shows.** A sender who makes no reports mutes for a minute, and the viewers report `sender_muted`. Each verdict has no episode, while the summary has everybody hit and the list has an inconclusive episode.
+**How it showed.** A sender who makes no reports muted for a minute, and the viewers reported `sender_muted`. Each verdict had no episode, while the summary had everybody hit and the list had an inconclusive episode.
 
-**Cause.** Only a viewer's own ticket reads that flag. The windows, from which the pages count, do not record it.
+**Cause.** Only a viewer's own ticket read that flag. The windows, from which the pages count, do not record it.
 
-**Still open.** No fix has been tried. Leaving such tracks out of the windows looks like one line, but it changes what stored windows mean, and so the witnesses of final verdicts. It would also believe the flag where the sender's own reports deny it. The likelier way is to give a sender who has no reports an airtime from a few viewers' reports.
+**Fix.** A platform tells all viewers alike, so up to three of those who were hit speak for an audience. Their reports are read by the functions that their own tickets use. The search for episodes, the summary, the list of the affected and an estimated timeline all take that answer.
 
-**Test.** `TestASummaryDoesNotCountAMuteThatOnlyTheViewersReport`, which is expected to fail.
+**Tests.** `TestNoPageCountsAMuteThatOnlyTheViewersReport`. `TestOneListenersWordOfAMuteHidesNobodyElsesLoss` and `TestATelephonesLossAfterItsMuteIsCounted` guard against excusing too much.
+
+**Cost.** Three or four more rounds for each two minutes in which many lack a sender who makes no reports. Other rooms pay nothing.
+
+**What failed, or is left.** Leaving such tracks out of the windows would be one line. But it would change what stored windows mean, and believe the flag where the sender's own reports deny it.

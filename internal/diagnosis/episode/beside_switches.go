@@ -21,9 +21,10 @@ func (q *Search) spikesBesideSwitches(grid *window.Grid, all []window.Series, se
 			continue
 		}
 		off, _ := from.idleFor(series.Stream, reachedAny(grid, all, series.Stream))
+		unspoken := off.minus(from.sendingOf(series.Stream).spoken.bridge(VagueErrMs))
 		for _, c := range series.Cells {
 			second := secondOf(grid, c)
-			if !plainlyHit(c) || off.Overlap(second) > 0 || off.Overlap(second.Widen(report.DefaultDur, report.DefaultDur)) == 0 {
+			if !plainlyHit(c) || unspoken.Overlap(second) > 0 || off.Overlap(second.Widen(report.DefaultDur, report.DefaultDur)) == 0 {
 				continue
 			}
 			if !slices.ContainsFunc(seen, func(g spike) bool {

@@ -130,21 +130,27 @@ func (q *Search) ProbeFor(lead *Episode, episodes []*Episode) window.Probe {
 	return p
 }
 
-// mutedDuring returns the microphones of the senders who were read that were off in a span. Witnesses may book their silence as lost speech.
-func (q *Search) mutedDuring(span clock.Span) (muted []window.Stream) {
+// mutedDuring returns the microphones that are known to have been off in a span, and the cameras that were off with them.
+// Witnesses may book the silence as lost speech, and the windows then take the camera for lost too.
+func (q *Search) mutedDuring(span clock.Span) []window.Stream {
+	var off []window.Stream
 	for _, from := range q.Senders {
 		for _, stream := range from.streams(span) {
-			if stream.Kind == report.Audio && from.timesOf(stream).off.Overlap(span) > 0 {
-				muted = append(muted, stream)
+			if from.timesOf(stream).off.Overlap(span) > 0 {
+				off = append(off, stream)
 			}
 		}
 	}
-	for stream, off := range q.hearsay {
-		if stream.Kind == report.Audio && off.Overlap(span) > 0 {
-			muted = append(muted, stream)
+	for stream, told := range q.hearsay {
+		if told.Overlap(span) > 0 {
+			off = append(off, stream)
 		}
 	}
-	return muted
+	silent := map[string]bool{}
+	for _, stream := range off {
+		silent[stream.From] = silent[stream.From] || stream.Kind == report.Audio
+	}
+	return slices.DeleteFunc(off, func(stream window.Stream) bool { return !silent[stream.From] || stream.Kind == report.Screen })
 }
 
 // mayIdle reports whether, of an unheard sender's lost streams, another is the better test. A screen may stand still
@@ -166,8 +172,12 @@ func (q *Search) mayIdle(e *Episode, stream window.Stream) bool {
 // idleTicks is when a stream's silence or freezes say nothing of the way to its viewers.
 func (q *Search) idleTicks(stream window.Stream, p *window.Probe, lost bool) (idle window.Ticks) {
 	off, sparse := q.Senders[stream.From].idle(stream)
+	failing := q.Senders[stream.From].failing(stream)
 	for _, span := range append(off, q.hearsay[stream]...) {
-		idle |= p.Ruler.Ticks(span.Widen(0, report.DefaultDur))
+		// The mark of an empty report reaches back through the report before.
+		for _, part := range failing.appendOutside(nil, span.Widen(report.DefaultDur-switchMs, report.DefaultDur)) {
+			idle |= p.Ruler.Ticks(part)
+		}
 	}
 	if q.bookPauses[stream] {
 		idle |= q.pauseTicks(stream, p, lost)

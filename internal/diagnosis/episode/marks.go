@@ -22,6 +22,8 @@ type Airtime struct {
 	Unmade []clock.Span `cbor:",omitempty"`
 	// Stranded is when it was on, and its sender had no connection to send it by.
 	Stranded []clock.Span `cbor:",omitempty"`
+	// margins is the part of Off in which speech was sent, just before or after a switch.
+	margins spans
 }
 
 // Airtimes returns the Airtime of any stream during a span, by its sender's accounts.
@@ -38,18 +40,21 @@ func Airtimes(accounts []account.Account, during clock.Span, grid *window.Grid, 
 			return Airtime{}
 		}
 		off, sparse := s.idleFor(stream, reachedAny(grid, series, stream))
+		sent := s.sendingOf(stream)
+		margins := off.within(sent.spoken.bridge(VagueErrMs))
 		if stream.Kind != report.Audio {
-			off = untilPictureIsBack(append(off, sparse...))
+			off = untilPictureIsBack(append(off, sparse...)).minus(s.failing(stream))
 		}
 		if paused := s.pausesOf(stream); paused.bookedBy(grid, audiences[stream]) {
 			off = append(off, paused.times().widen(report.DefaultDur-switchMs/2)...)
 		}
 		unmade := unite(slices.Concat(timesWhen(s.outputOf(stream), (*output).starved), s.deadTimes(stream)))
 		return Airtime{
-			On:       s.sendingOf(stream).on.bridge(VagueErrMs).within(part),
+			On:       sent.on.bridge(VagueErrMs).within(part),
 			Off:      unite(append(off, sparse...)).within(part),
 			Unmade:   unmade.bridge(VagueErrMs).within(part),
 			Stranded: s.timesOf(stream).stranded.within(part),
+			margins:  margins.within(part),
 		}
 	}
 }
@@ -80,7 +85,13 @@ func (p pauses) bookedBy(grid *window.Grid, audience []*window.Series) bool {
 // Then returns the Airtime of two spans together.
 func (a Airtime) Then(b Airtime) Airtime {
 	both := func(a, b []clock.Span) []clock.Span { return unite(slices.Concat(a, b)) }
-	return Airtime{both(a.On, b.On), both(a.Off, b.Off), both(a.Unmade, b.Unmade), both(a.Stranded, b.Stranded)}
+	return Airtime{both(a.On, b.On), both(a.Off, b.Off), both(a.Unmade, b.Unmade), both(a.Stranded, b.Stranded), both(a.margins, b.margins)}
+}
+
+// LostIn returns the Airtime of a stream whose sender is known to have been lost in a span. The margins of a switch excuse nothing there.
+func (a Airtime) LostIn(span clock.Span) Airtime {
+	a.Off = spans(a.Off).minus(a.margins.within(spans{span}))
+	return a
 }
 
 // OffMs is how much of a span the stream had nothing to lose in.

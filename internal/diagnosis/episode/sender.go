@@ -129,6 +129,12 @@ func Off(sender []account.Account) func(window.Stream) []clock.Span {
 	}
 }
 
+// Failing returns when, by its sender's accounts, a stream was on and in trouble, so that no margin of a switch excuses its loss.
+func Failing(sender []account.Account) func(window.Stream) []clock.Span {
+	senders := sendersOf(cleaned(slices.Clone(sender)))
+	return func(stream window.Stream) []clock.Span { return senders[stream.From].failing(stream) }
+}
+
 // idle returns when the stream was off, and when it sent only now and then.
 func (s *Sender) idle(stream window.Stream) (off, sparse spans) {
 	if s == nil {

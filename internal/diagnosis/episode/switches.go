@@ -62,7 +62,7 @@ func (s *Sender) findFailing(stream window.Stream, starved spans) spans {
 			}
 			way.RTT = count(r.RTT)
 			heldBack := (t.Limited == report.LimitCPU || t.Limited == report.LimitBandwidth) && 2*starved.Overlap(r.Interval()) > r.Interval().Length()
-			if heldBack || outOfTouch(r) || way.Queued() && (count(t.Lost) > 0 || t.Limited == report.LimitBandwidth) {
+			if heldBack || outOfTouch(r) || lostHeavily(*t) || way.Queued() && (count(t.Lost) > 0 || t.Limited == report.LimitBandwidth) {
 				failing = appendSpan(failing, r.Interval())
 			}
 		}

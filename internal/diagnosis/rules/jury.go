@@ -75,8 +75,9 @@ func (q *evaluation) appeal(shared []verdict.Shared, findings []*finding, groups
 // settles reports whether the counts are enough for a finding's shared episode.
 func (f *finding) settles(s *verdict.Shared) bool {
 	// A sender who fled to another relay is a witness too, and among few may tip the count. Those who were hit already may have another's fault.
+	// Frames that were never made hit everybody, and a jury would be drawn only from those who also had such a fault.
 	fewFled := f.rule == ruleRelayDied && s.Affected < crowd
-	return s.Side != verdict.Inconclusive && s.Affected >= episode.Several && !fewFled && (s.Side != verdict.Sender || !f.facts.forestalled())
+	return s.Side != verdict.Inconclusive && s.Affected >= episode.Several && !fewFled && (s.Side != verdict.Sender || f.pictureUnmade() || !f.facts.forestalled())
 }
 
 // mayBeShared reports whether a group that the counts make nothing of is worth a jury.

@@ -14,7 +14,7 @@ type relation struct {
 	outcomes   *senderOutcomes
 	concurrent *episode.Episode
 	// resumed says that witnesses may have booked, as a freeze, the time for which this other sender had the camera off.
-	// The probe was not told when that sender was idle.
+	// Of such a sender, the probe knows at most when the camera was off with the microphone.
 	resumed bool
 }
 
@@ -53,7 +53,9 @@ func (f *facts) findRelationTo(from string) relation {
 		}
 	}
 	r.resumed = from != f.From && r.concurrent == nil &&
-		!slices.ContainsFunc(f.group.Probe.Streams, func(p window.Probed) bool { return p.From == from && p.Kind != report.Audio })
+		!slices.ContainsFunc(f.group.Probe.Streams, func(p window.Probed) bool {
+			return p.From == from && p.Kind != report.Audio && (p.Lost || from == f.search.Person)
+		})
 	return r
 }
 

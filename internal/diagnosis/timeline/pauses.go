@@ -71,8 +71,17 @@ func (c *Crowd) sending(stream window.Stream, senders []Uplink) (s sending) {
 				pause = pause.Widen(beforePause, afterPause)
 			}
 			for at, end := seconds.touching(pause); at < end; at++ {
-				own[at], s.paused[at] = true, true
+				own[at] = true
 			}
+		}
+		for _, span := range u.Failing[stream.Track] {
+			// A second counts as the fault's if most of it is.
+			for at, end := seconds.touching(span.Widen(-second/2+1, -second/2+1)); at < end; at++ {
+				own[at] = false
+			}
+		}
+		for at := range own {
+			s.paused[at] = s.paused[at] || own[at]
 		}
 		for step := range s.steps {
 			s.steps[step] = max(s.steps[step], c.airingOf(u, step, own))

@@ -95,6 +95,8 @@ type Uplink struct {
 	Starved []clock.Span `json:"-" cbor:"starved,omitempty"`
 	// Unmade has those of the times that are a camera's, by track. All who watched it then were hit.
 	Unmade map[string][]clock.Span `json:"-" cbor:"unmade,omitempty"`
+	// Failing says, for each track that was ever off, when the sender's reports show it on and in trouble.
+	Failing map[string][]clock.Span `json:"-" cbor:"failing,omitempty"`
 }
 
 // Person is one participant over a span: the complainant, or any witness.

@@ -3,6 +3,7 @@ package timeline
 import (
 	"slices"
 
+	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/rules"
 	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
@@ -21,11 +22,12 @@ func SenderReads(g Grid) clock.Span { return rules.Reads(g.Span) }
 
 // UplinkOf lays a session's reports on the grid.
 func UplinkOf(g Grid, s *report.Session, reports []account.Placed) Uplink {
-	u := Uplink{Session: s.ID, Participant: s.Participant, Name: s.Name, Role: s.Role, Off: map[string][]clock.Span{}, Unmade: map[string][]clock.Span{}}
+	u := Uplink{Session: s.ID, Participant: s.Participant, Name: s.Name, Role: s.Role}
+	u.Off, u.Unmade, u.Failing = map[string][]clock.Span{}, map[string][]clock.Span{}, map[string][]clock.Span{}
 	columns(g, &u.Reports, &u.Limited, &u.Muted, &u.Hidden)
 	columns(g, &u.Kbps, &u.RTT, &u.Packets, &u.Lost)
 	own := []account.Account{{Session: *s, Reports: reports}}
-	off, starved, allSent := rules.Off(own), rules.Starved(own), 1
+	off, starved, failing, allSent := rules.Off(own), rules.Starved(own), episode.Failing(own), 1
 	for i := range reports {
 		allSent += len(reports[i].Sent)
 	}
@@ -50,6 +52,9 @@ func UplinkOf(g Grid, s *report.Session, reports []account.Placed) Uplink {
 				u.Off[sent.Track], u.Starved = g.clip(off(stream)), append(u.Starved, lacking...)
 				if sent.Kind == report.Video && len(lacking) > 0 {
 					u.Unmade[sent.Track] = lacking
+				}
+				if times := g.clip(failing(stream)); len(times) > 0 && len(u.Off[sent.Track]) > 0 {
+					u.Failing[sent.Track] = times
 				}
 			}
 			fold(&u.Packets[step], sent.Packets, sum)
