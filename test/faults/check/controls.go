@@ -180,29 +180,3 @@ func (h *history) controlExplains(r *room, e *record.Event) bool {
 func (h *history) controlMayRevise(r *room, e *record.Event) bool {
 	return h.someDigest(r, e, h.firstSightOf(e), false)
 }
-
-// othersFailedToo reports whether, in some second of a verdict's episode, the other relays lost two fifths of their people, or as many rooms as the fleet has.
-// The faults that are planted in other rooms do that by chance, and leave the reports that a provider's fault would.
-func (h *history) othersFailedToo(r *room, e *record.Event) bool {
-	sight := sightOf(e)
-	for second := e.Verdict.Start / 1000; second*1000 < e.Verdict.End; second++ {
-		var fleet, rooms, lost float64
-		for _, b := range h.poll[second] {
-			counts, doubtful := sight(b)
-			for _, v := range doubtful {
-				counts[v.sign]++
-			}
-			switch {
-			case counts.Total() == 0:
-			case b.relay == r.fleet:
-				fleet++
-			default:
-				rooms, lost = rooms+1, lost+1-float64(counts[relayvote.Fine])/float64(counts.Total())
-			}
-		}
-		if lost > 0 && (5*lost >= 2*rooms || lost >= fleet) {
-			return true
-		}
-	}
-	return false
-}

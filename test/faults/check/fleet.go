@@ -88,10 +88,6 @@ func (c *checker) otherRooms(r *room) {
 			c.Counts["verdicts beside an odd client with side "+v.Side]++
 			c.hold(Outvoted, v.Culprit == e.Culprit || v.Side == "inconclusive", e, "%+v blames %s %q, and the fault was %s's", e.Question, v.Side, v.Culprit, e.Culprit)
 		case v.Status == "provisional":
-		case e.Culprit == r.fleet && v.Side == "inconclusive":
-			c.Counts["fleets whose relay failed along with the others"]++
-			c.hold(OtherRooms, v.Rule == "other-relays-too" && c.othersFailedToo(r, e), e,
-				"%+v is inconclusive by the rule %q, and the fault was %s's, while most people on other relays were well", e.Question, v.Rule, e.Culprit)
 		default:
 			c.hold(OtherRooms, v.Culprit == e.Culprit && len(v.Strangers) > 0, e,
 				"%+v blames %s %q with %d other rooms as witnesses, and the fault was %s's", e.Question, v.Side, v.Culprit, len(v.Strangers), e.Culprit)
