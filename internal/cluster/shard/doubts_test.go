@@ -56,6 +56,30 @@ func TestAStragglerWithAShortAllowanceThatMeetsAHungGatewayIsNotLate(t *testing.
 	meetsHungGateways(t, 8000, 3)
 }
 
+func TestAStragglerWithATinyAllowanceThatMeetsAHungGatewayIsNotLate(t *testing.T) {
+	meetsHungGateways(t, 4250, 1)
+	meetsHungGateways(t, 4250, 2)
+}
+
+// The count falls, as the hangs have ended or a new leader has yet to knock.
+func TestTheMarginOutlastsTheHangsForAClientThatIsStillOnItsWay(t *testing.T) {
+	v := newOneViewer(t, 20_000, 60_000)
+	v.wait(5)
+	v.deliver("a", 5)
+	v.shards[0].do(command.KindDoubts, &watermark.Doubts{Hung: 2})
+	v.wait(21)
+	v.shards[0].do(command.KindDoubts, &watermark.Doubts{})
+	v.sealAndRestart(v.shards[0])
+	v.wait(21)
+	if late := v.lateAfterBacklog("a"); late > 0 {
+		t.Errorf("%d reports are late", late)
+	}
+	v.wait(40)
+	if behind := v.now - v.watermarkOf("room"); behind != 25_000 {
+		t.Errorf("long after the hangs, a silent session holds its room for %d ms", behind)
+	}
+}
+
 func TestHungGatewaysAddOnlyWhatAClientCanLoseAtThem(t *testing.T) {
 	for hung, margin := range []int64{12_000, 12_000, 24_000, 36_000} {
 		if _, behind := afterSilence(120_000, 200_000, hung); behind != 120_000+margin {

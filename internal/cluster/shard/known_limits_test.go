@@ -11,13 +11,6 @@ import (
 	"example.com/freezeframe/report"
 )
 
-func TestAStragglerWithATinyAllowanceThatMeetsAHungGatewayIsNotLate(t *testing.T) {
-	if knownbug.Expect(t, "reports are late") {
-		return
-	}
-	meetsHungGateways(t, 4250, 1)
-}
-
 // The client is silent for good, and its own gateway is well. A straggler at the hung gateways would leave the same log.
 func TestHungGatewaysDelayNoRoomThatHasNoSessionOnThem(t *testing.T) {
 	if knownbug.Expect(t, "ms further behind") {

@@ -27,7 +27,6 @@ type wideParts struct {
 	// leaderless and deaf are the latest such fault of each shard.
 	leaderless, deaf [mostModelShards]clock.Span
 	hushed           clock.Span
-	hungUntil        [frailGateways + 1]int64
 	// addedRoom is the room of the added shard, if there is to be one.
 	addedRoom string
 }
@@ -122,18 +121,11 @@ func (m *model) idles(g *modelGateway, shard uint32) bool {
 	return m.founding > 1 && m.now-g.queues[shard].usedAt >= 120_000 && !slices.ContainsFunc(m.clients, connected)
 }
 
-// hung returns how many gateways the nodes take to hang. They find out within 4 s, and remember n at once for n times 12 s.
+// hung returns how many gateways the nodes take to hang. They find out within 4 s.
 func (m *model) hung() (count int) {
-	next := 0
 	for _, g := range m.gateways {
 		if g.fault == hang && m.now-g.since >= 4000 {
-			next++
-			m.hungUntil[next] = m.now + 12_000*int64(next)
-		}
-	}
-	for n, until := range m.hungUntil {
-		if m.now < until {
-			count = n
+			count++
 		}
 	}
 	return count

@@ -10,24 +10,34 @@ import (
 
 // A gateway that stops signalling may have died, and then refuses a client at once. But if its process hangs or its machine
 // has vanished, each client that tries it waits in vain. Only its port can show which, so the nodes knock there as a client would.
+//
+// A node counts only what its own knocks have found. From the other nodes and from its disk it learns merely where to knock.
+// So a node that has just started finds a hang that began before it, and one that was cut off, to which every port
+// seemed to hang, misleads nobody.
 
 const (
 	// knockEvery leaves a hung gateway's backlog room for hours of knocks.
 	knockEvery, knockWithin = 4 * time.Second, time.Second
 	// hungAwaited is how long clients are taken to go on trying a gateway that has stopped signalling. A vanished machine never refuses.
 	hungAwaited = 10 * time.Minute
-	// hungMemory for each gateway lets a client that had met the first, when a hang ended, try the others and deliver.
-	hungMemory = 12 * time.Second
 )
 
 // port is a gateway's public port, as a node knows it.
 type port struct {
-	url            string
-	heard, knocked time.Time
-	hangs          bool
+	url string
+	// missed is when some node found that the signals had stopped. It is zero while they come.
+	heard, missed, knocked time.Time
+	hangs                  bool
 }
 
-// notePort runs under the watch's lock.
+// hang is what a node passes on about a port at which it has knocked in vain.
+type hang struct {
+	URL string `cbor:"1,keyasint"`
+	// Age is how many ms ago the gateway was missed.
+	Age int64 `cbor:"2,keyasint"`
+}
+
+// notePort runs under the watch's lock, as do hangs and suspect.
 func (w *Watch) notePort(s *signal, now time.Time) {
 	if s.Leaves || s.URL == "" {
 		delete(w.ports, s.Gateway)
@@ -36,16 +46,41 @@ func (w *Watch) notePort(s *signal, now time.Time) {
 	w.ports[s.Gateway] = &port{url: s.URL, heard: now}
 }
 
-// knock tries the ports of the gateways that have fallen silent, and notes how many of them hang.
+// hangs returns the gateways that hang, by their names.
+func (w *Watch) hangs(now time.Time) map[string]hang {
+	found := map[string]hang{}
+	for name, p := range w.ports {
+		if p.hangs {
+			found[name] = hang{p.url, ageOf(p.missed, now)}
+		}
+	}
+	return found
+}
+
+// suspect has this node knock at the ports that hung at some time, unless it has heard those gateways since they were missed.
+func (w *Watch) suspect(hangs map[string]hang, at time.Time) {
+	for name, h := range hangs {
+		missed := at.Add(-time.Duration(h.Age) * time.Millisecond)
+		if p := w.ports[name]; p == nil || p.missed.IsZero() && p.heard.Before(missed) {
+			w.ports[name] = &port{url: h.URL, missed: missed}
+		}
+	}
+}
+
+// knock tries the ports of the gateways that have fallen silent.
 func (w *Watch) knock(ctx context.Context, knocking *sync.WaitGroup, hangs func(ctx context.Context, url string) bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := time.Now()
 	for name, p := range w.ports {
-		switch silence := now.Sub(p.heard); {
-		case silence > hungAwaited:
+		if p.missed.IsZero() && now.Sub(p.heard) > time.Duration(w.rounds)*signalEvery+signalEvery/2 {
+			p.missed = now
+		}
+		switch {
+		case p.missed.IsZero():
+		case now.Sub(p.missed) > hungAwaited:
 			delete(w.ports, name)
-		case silence > time.Duration(w.rounds)*signalEvery+signalEvery/2 && now.Sub(p.knocked) >= knockEvery:
+		case now.Sub(p.knocked) >= knockEvery:
 			p.knocked = now
 			knocking.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, knockWithin)
@@ -54,19 +89,7 @@ func (w *Watch) knock(ctx context.Context, knocking *sync.WaitGroup, hangs func(
 				w.mu.Lock()
 				defer w.mu.Unlock()
 				p.hangs = inVain
-				w.countHung()
 			})
-		}
-	}
-	w.countHung()
-}
-
-func (w *Watch) countHung() {
-	next := someHang
-	for _, p := range w.ports {
-		if p.hangs && next < events {
-			w.note(next, time.Now())
-			next++
 		}
 	}
 }
@@ -75,11 +98,5 @@ func (w *Watch) countHung() {
 func (w *Watch) Doubts() watermark.Doubts {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	doubts := watermark.Doubts{Hushed: w.hushed() && w.gatewayServes()}
-	for i, last := range w.last[someHang:] {
-		if time.Since(last) < time.Duration(i+1)*hungMemory+w.margin() {
-			doubts.Hung = i + 1
-		}
-	}
-	return doubts
+	return watermark.Doubts{Hushed: w.hushed() && w.gatewayServes(), Hung: min(len(w.hangs(time.Now())), watermark.MostHung)}
 }

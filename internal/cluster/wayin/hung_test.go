@@ -2,6 +2,7 @@ package wayin_test
 
 import (
 	"context"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -46,8 +47,7 @@ func TestEveryNodeLearnsHowManyGatewaysHang(t *testing.T) {
 			c.freeze("b")
 			c.wantDoubts(watermark.Doubts{Hung: 2}, notice, "with two frozen")
 			c.frozen.Delete("a")
-			c.wantDoubts(watermark.Doubts{Hung: 2}, 20*time.Second, "while a client that met the first may be at the second")
-			c.wantDoubts(watermark.Doubts{Hung: 1}, 20*time.Second, "long after one was killed")
+			c.wantDoubts(watermark.Doubts{Hung: 1}, 5*time.Second, "after one was killed")
 		})
 	}
 }
@@ -80,4 +80,74 @@ func TestAHushIsOnlyADoubtWhileSomeGatewayServes(t *testing.T) {
 		c.set("a", hushed)
 		c.wantDoubts(watermark.Doubts{}, 5*time.Second, "when the only edge is full as well")
 	})
+}
+
+func TestRestartsMakeNoNodeForgetWhichGatewaysHang(t *testing.T) {
+	for name, restart := range map[string]func(c *cluster){
+		"one by one, on empty disks": func(c *cluster) {
+			for _, node := range c.nodes {
+				c.kill(node)
+				c.start(node, idle, wayin.NewWatch(filepath.Join(c.dir, "new-"+node)))
+				time.Sleep(5 * time.Second)
+			}
+		},
+		"all at once": func(c *cluster) {
+			c.kill(c.nodes...)
+			time.Sleep(5 * time.Second)
+			c.startNodes()
+		},
+	} {
+		inCluster(t, 3, func(c *cluster) {
+			c.startEdge("a", busy)
+			c.startEdge("b", busy)
+			c.wantDoubts(watermark.Doubts{}, 10*time.Second, "with no fault")
+			c.freeze("a")
+			c.freeze("b")
+			time.Sleep(10 * time.Second)
+			restart(c)
+			c.wantDoubts(watermark.Doubts{Hung: 2}, time.Minute, "after the nodes have restarted "+name)
+			restart(c)
+			c.wantDoubts(watermark.Doubts{}, 9*time.Minute, "ten minutes after the hang")
+		})
+	}
+}
+
+func TestANodeThatWasCutOffConvincesNoOtherThatTheGatewaysHang(t *testing.T) {
+	inCluster(t, 3, func(c *cluster) {
+		c.startEdge("a", busy)
+		c.startEdge("b", busy)
+		c.wantDoubts(watermark.Doubts{}, 10*time.Second, "with no fault")
+		c.alone.Store("node0")
+		time.Sleep(20 * time.Second)
+		c.alone.Store("")
+		c.wantDoubts(watermark.Doubts{}, 2*time.Second, "after the cut")
+	})
+}
+
+// network is the cluster as one process reaches it.
+type network struct {
+	*cluster
+	from string
+}
+
+// drops waits until ctx ends if the way to a process is cut, and reports whether it is.
+func (n network) drops(ctx context.Context, to string) bool {
+	alone := n.alone.Load()
+	cut := (n.from == alone) != (to == alone)
+	if cut {
+		<-ctx.Done()
+	}
+	return cut
+}
+
+func (n network) Call(ctx context.Context, node, method string, body []byte) ([]byte, error) {
+	dropped := n.drops(ctx, node)
+	if dropped {
+		return nil, ctx.Err()
+	}
+	return n.cluster.Call(ctx, node, method, body)
+}
+
+func (n network) hangs(ctx context.Context, url string) bool {
+	return n.drops(ctx, url) || n.cluster.hangs(ctx, url)
 }

@@ -14,7 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"example.com/freezeframe/internal/lane/watermark"
 	"example.com/freezeframe/internal/lib/cborenc"
 )
 
@@ -44,9 +43,7 @@ const (
 	clientsShutOut
 	overloaded
 	clientHeard
-	// someHang is one gateway that hangs, and the events after it are two, three and so on at once.
-	someHang
-	events = someHang + watermark.MostHung
+	events
 )
 
 // Other is a gateway to which an edge's clients might move.
@@ -61,11 +58,14 @@ type answer struct {
 	Ages map[event]int64 `cbor:"1,keyasint,omitempty"`
 	// Others is nil unless it was asked for, and the node has run for long enough to know.
 	Others *[]Other `cbor:"2,keyasint,omitempty"`
+	// Hangs has the gateways at which the node knocks in vain, by their names.
+	Hangs map[string]hang `cbor:"3,keyasint,omitempty"`
 }
 
 // Watch is what one node knows of the ways in.
 type Watch struct {
 	memo memo
+	hung hungFile
 
 	mu      sync.Mutex
 	started time.Time
@@ -85,9 +85,10 @@ type other struct {
 }
 
 // NewWatch starts a watch. It keeps in the file at path whether clients come through edges,
-// so that after a restart of everything no allowance runs before one is back.
+// so that after a restart of everything no allowance runs before one is back. A file beside it has the gateways that hang.
 func NewWatch(path string) *Watch {
-	w := &Watch{memo: memo{path: path}, started: time.Now(), rounds: 1, others: map[string]other{}, ports: map[string]*port{}}
+	w := &Watch{memo: memo{path: path}, hung: hungFile{path: path + ".hung"}, started: time.Now(), rounds: 1, others: map[string]other{}, ports: map[string]*port{}}
+	w.suspect(w.hung.load())
 	if w.memo.load() {
 		w.AwaitEdges()
 	}
@@ -129,7 +130,7 @@ func (w *Watch) Handle(_ context.Context, body []byte) ([]byte, error) {
 	var a answer
 	switch {
 	case !s.Edge:
-		a.Ages = w.ages(now)
+		a.Ages, a.Hangs = w.ages(now), w.hangs(now)
 	case s.AskOthers && now.Sub(w.started) >= w.othersMemory():
 		a.Others = new(w.othersThan(s.Gateway))
 	}
@@ -140,16 +141,20 @@ func (w *Watch) ages(now time.Time) map[event]int64 {
 	ages := map[event]int64{}
 	for e, at := range w.last {
 		if !at.IsZero() {
-			ages[event(e)] = now.Sub(at).Milliseconds() + 1 // rounded up, so that passing it on never makes it newer
+			ages[event(e)] = ageOf(at, now)
 		}
 	}
 	return ages
 }
 
+// ageOf rounds up, so that passing a time on never makes it newer.
+func ageOf(at, now time.Time) int64 { return now.Sub(at).Milliseconds() + 1 }
+
 // learn takes another node's answer to a signal. The ages count from when that was sent, for the same reason.
 func (w *Watch) learn(a *answer, sent time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.suspect(a.Hangs, sent)
 	for e := range events {
 		age, known := a.Ages[e]
 		if !known {
@@ -194,7 +199,10 @@ func (w *Watch) tend(rounds int) {
 			delete(w.others, name)
 		}
 	}
+	now := time.Now()
+	hangs := w.hangs(now)
 	w.mu.Unlock()
+	w.hung.store(hangs, now)
 	w.memo.store(w.NeedsEdges())
 }
 

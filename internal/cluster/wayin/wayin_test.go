@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -34,6 +35,8 @@ type cluster struct {
 	deaf string
 	// frozen has the gateways whose ports neither answer nor refuse.
 	frozen sync.Map
+	// alone is the name of a process that is cut off from all others, both ways.
+	alone atomic.Value
 }
 
 type process struct {
@@ -87,7 +90,7 @@ func (c *cluster) start(name string, health wayin.Health, watch *wayin.Watch) *p
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.processes[name] = p
-	beacon := wayin.Beacon{Gateway: name, URL: name, Hangs: c.hangs, Watch: watch, Caller: c, Contact: &p.Contact, Nodes: func() []string { return c.nodes }, Health: func() wayin.Health {
+	beacon := wayin.Beacon{Gateway: name, URL: name, Hangs: network{c, name}.hangs, Watch: watch, Caller: network{c, name}, Contact: &p.Contact, Nodes: func() []string { return c.nodes }, Health: func() wayin.Health {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		return p.health

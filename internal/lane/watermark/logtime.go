@@ -96,6 +96,8 @@ type Timekeeper struct {
 	// Doubts is the leader's last word. InDoubt says that the shard's own clock last stood for one alone.
 	Doubts  Doubts `cbor:",omitempty"`
 	InDoubt bool   `cbor:",omitempty"`
+	// HungUntil has, for one hung gateway, two and so on, the time of Ran until which the margin allows for so many.
+	HungUntil [MostHung]int64 `cbor:",omitzero"`
 	// Ran is how long the shard has been seen to run. Waits end by it, so that an outage does not use them up.
 	// BackAt is what it showed after the last outage.
 	Ran, BackAt int64 `cbor:",omitempty"`
@@ -162,7 +164,8 @@ func (k *Timekeeper) Apply(t Tick) {
 	k.Horizon = max(k.Horizon, k.Outages.Bound(t.Now-Lag))
 	k.endWaitsOfRooms()
 
-	k.Lateness, k.Margin, k.advice = t.Lateness, max(t.Margin, marginFor(k.Doubts.Hung, t.Lateness)), nil
+	hung := k.countHung()
+	k.Lateness, k.Margin, k.advice = t.Lateness, max(t.Margin, marginFor(hung, t.Lateness)), nil
 	if k.Lapsing == nil && !t.Earlier {
 		k.Lapsing = &k.ownClock().Lapsing
 	}

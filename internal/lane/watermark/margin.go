@@ -22,10 +22,27 @@ const (
 // Margin returns how much longer than an allowance a silent session is waited for. Both are in ms.
 func Margin(lateness int64) int64 { return min(lateness/marginShare, longestMargin) }
 
-// marginFor returns what a client can lose at so many hung gateways. An allowance of a few seconds asks
-// for early finals above all, so each gateway adds at most twice that.
+// marginFor returns what a client can lose at so many hung gateways. That does not depend on its allowance.
+// But one that runs out before anybody can notice a hang has no time left that a hang could stop.
 func marginFor(hung int, lateness int64) int64 {
-	return int64(min(hung, MostHung)) * min(longestMargin, 2*lateness)
+	if lateness <= silentAfter {
+		return 0
+	}
+	return int64(hung) * longestMargin
+}
+
+// countHung notes how many gateways hang at a tick, and returns how many a client that is still on its way can have met.
+// One that was at the first of them when the hangs ended may go on to all the others. The shard remembers that itself, so a new leader need not.
+func (k *Timekeeper) countHung() (met int) {
+	for i := range k.HungUntil {
+		if i < k.Doubts.Hung {
+			k.HungUntil[i] = k.Ran + int64(i+1)*longestMargin
+		}
+		if k.Ran < k.HungUntil[i] {
+			met = i + 1
+		}
+	}
+	return met
 }
 
 // marginOf returns how much of a clock's run since its overdue time lies beyond the allowance. That is the whole margin,
