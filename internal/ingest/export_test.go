@@ -3,15 +3,13 @@ package ingest
 import (
 	"slices"
 	"time"
-
-	"example.com/freezeframe/internal/lane/watermark"
 )
 
 // Refusing lists the shards whose heartbeat would now say that their clients are kept waiting.
 func (b *Batcher) Refusing() (shards []uint32) {
 	for _, q := range b.allQueues() {
 		q.mu.Lock()
-		if condition := q.condition(time.Now(), false); condition == watermark.Refusing || condition == watermark.Swamped {
+		if q.condition(time.Now(), false).Refuses() {
 			shards = append(shards, q.shard)
 		}
 		q.mu.Unlock()

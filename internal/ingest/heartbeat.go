@@ -30,8 +30,13 @@ const (
 	heartbeatTimeout = 2 * time.Second
 	// idleAfter outlasts the minute between a background tab's posts, and the default allowance of a client that has gone quiet.
 	idleAfter = 2 * time.Minute
-	// renameAfter, in seconds, is when a session that is still kept waiting is named again, in case it has delivered elsewhere meanwhile.
+	// renameAfter, in seconds, is when a session that is still kept waiting is named again. It may have delivered elsewhere
+	// meanwhile, and a shard takes one that goes unnamed for its allowance and the watermark.Lapse to have stopped trying.
 	renameAfter = 60
+	// slowPart is the longest that a part takes to be saved while the gateway serves.
+	slowPart = maxLinger + slowEntry
+	// namelessMemory is long enough for a session whose name was lost to have been refused and named again.
+	namelessMemory = 90 * time.Second
 )
 
 // pulse is a queue's part in the heartbeats. The queue's lock guards it.
@@ -53,6 +58,8 @@ type pulse struct {
 	inFlight          bool
 	// unnamed has the sessions that are kept waiting here, and that the shard may take for another gateway's.
 	unnamed map[command.Address]struct{}
+	// namelessAt is when the gateway last failed clients without naming them.
+	namelessAt time.Time
 }
 
 func (p *pulse) inUse(now time.Time) bool { return p.streams > 0 || now.Sub(p.usedAt) < idleAfter }
@@ -60,6 +67,11 @@ func (p *pulse) inUse(now time.Time) bool { return p.streams > 0 || now.Sub(p.us
 // keepsWaiting notes that a session must wait for want of room, so that its allowance stands too. It runs under the queue's lock.
 func (q *queue) keepsWaiting(s *Stream, now time.Time) {
 	q.overloadedAt = now
+	q.name(s)
+}
+
+// name has the next heartbeat name a session, unless one has lately. It runs under the queue's lock.
+func (q *queue) name(s *Stream) {
 	second, a := q.batcher.second(), s.allowance
 	if q.batcher.options.Gateway == 0 || a.namedAt != 0 && second-a.namedAt < renameAfter {
 		return
@@ -67,6 +79,27 @@ func (q *queue) keepsWaiting(s *Stream, now time.Time) {
 	a.namedAt = second
 	if s.accepted == 0 { // or else its reports have just named it
 		q.pulse.unnamed[s.at] = struct{}{}
+	}
+}
+
+// nameStuck names the sessions whose first parts are slow to reach the shard. It runs under the queue's lock.
+func (q *queue) nameStuck(now time.Time) {
+	stuckBefore := now.Sub(q.batcher.started) - slowPart - q.batcher.options.WriteTrips()
+	nameIn := func(e *entry) {
+		for _, p := range e.parts {
+			if p.at > stuckBefore {
+				return
+			}
+			if !p.stream.known {
+				q.name(p.stream)
+			}
+		}
+	}
+	for _, f := range q.flights.list {
+		nameIn(f.entry)
+	}
+	for _, e := range q.waiting {
+		nameIn(e)
 	}
 }
 
@@ -78,7 +111,10 @@ func (q *queue) condition(now time.Time, shut bool) watermark.Condition {
 	case len(q.pulse.unnamed) > command.MostWaiting, now.Sub(q.pulse.refusedAt) < troubleMemory:
 		return watermark.Swamped
 	case q.overloaded(now), now.Sub(q.failedAt) < troubleMemory, !q.sentAt.IsZero() && now.Sub(q.sentAt) > slowEntry+q.batcher.options.WriteTrips():
-		return watermark.Refusing
+		if now.Sub(q.pulse.namelessAt) < namelessMemory {
+			return watermark.Refusing
+		}
+		return watermark.RefusingByName
 	case shut:
 		return watermark.Shut
 	}
@@ -101,11 +137,15 @@ func (q *queue) nextHeartbeat(now time.Time, shut, renews bool) *command.Heartbe
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	p := &q.pulse
+	q.nameStuck(now)
 	if q.failure != nil {
 		clear(p.unnamed) // by the time that the shard is in reach, they will have gone elsewhere or will deliver
 	}
+	if q.failure != nil || shut {
+		p.namelessAt = now
+	}
 	condition := q.condition(now, shut)
-	if condition != watermark.Refusing && condition != watermark.Swamped {
+	if !condition.Refuses() {
 		p.refusingSince = time.Time{}
 	} else if p.refusingSince.IsZero() {
 		p.refusingSince = now

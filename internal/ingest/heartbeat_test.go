@@ -140,7 +140,7 @@ func TestAGatewayNamesTheSessionsThatItKeepsWaiting(t *testing.T) {
 				named[at.Slot]++
 			}
 			// Until all are named, the shard's own clock must stand.
-			if want := len(named) < sessions; (beat.Condition == watermark.Swamped) != want || !want && beat.Condition != watermark.Refusing {
+			if want := len(named) < sessions; (beat.Condition == watermark.Swamped) != want || !want && beat.Condition != watermark.RefusingByName {
 				r.Errorf("with %d named, the condition is %d", len(named), beat.Condition)
 			} else if want {
 				swamped++
@@ -155,4 +155,53 @@ func TestAGatewayNamesTheSessionsThatItKeepsWaiting(t *testing.T) {
 			r.Errorf("it was swamped for %d heartbeats", swamped)
 		}
 	})
+}
+
+func TestAGatewayThatRefusesByNameRepeatsTheNamesAndAdmitsAGap(t *testing.T) {
+	runBeating(t, ingest.Options{}, func(r beating) {
+		refuse := func(seconds int) {
+			for range seconds {
+				r.NoteOverload(anna)
+				time.Sleep(time.Second)
+			}
+		}
+		for range 3 {
+			refuse(70)
+			if !r.named(anna) {
+				r.Fatal("a session that was refused for 70 s was not named")
+			}
+		}
+		r.shut.Store(true)
+		refuse(1)
+		r.shut.Store(false)
+		r.shards.Heartbeats(anna.Shard)
+		refuse(85)
+		r.wantTold(watermark.Refusing)
+		refuse(15)
+		r.wantTold(watermark.Refusing, watermark.RefusingByName)
+	})
+}
+
+// Anna last delivered elsewhere, and her allowance runs there until the shard learns where she is.
+func TestASessionWhoseFirstReportsAreStuckOnTheWayIsNamed(t *testing.T) {
+	runBeating(t, ingest.Options{}, func(r beating) {
+		r.shards.Before(func(context.Context, uint32) error {
+			time.Sleep(4 * time.Second)
+			return nil
+		})
+		stream, err := r.Open(anna, func() {})
+		r.want(err, "")
+		defer stream.Close()
+		stream.Add(time.Now(), toRun(reports("a", 0, 1)))
+		time.Sleep(3 * time.Second)
+		if !r.named(anna) {
+			r.Error("she has waited for 3 s, and her shard does not know")
+		}
+		time.Sleep(5 * time.Second)
+	})
+}
+
+// named reports whether a heartbeat has named a session since the last call.
+func (r beating) named(at command.Address) bool {
+	return slices.ContainsFunc(r.shards.Heartbeats(at.Shard), func(beat command.Heartbeat) bool { return slices.Contains(beat.Waiting, at) })
 }

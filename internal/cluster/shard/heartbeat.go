@@ -32,7 +32,7 @@ func (s *Shard) heartbeat(c *command.Heartbeat) (command.Result, error) {
 		}
 	}
 	return command.Result{
-		OthersServe: c.Condition == watermark.Refusing && s.counters.Timekeeper.OthersServe(),
+		OthersServe: (c.Condition == watermark.Refusing || c.Condition == watermark.RefusingByName) && s.counters.Timekeeper.OthersServe(),
 		KeepBeating: c.Condition == watermark.Leaving && s.counters.Timekeeper.AwaitsClientsOf(c.Gateway),
 	}, nil
 }

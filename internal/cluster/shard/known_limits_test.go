@@ -22,12 +22,9 @@ func TestHungGatewaysDelayNoRoomThatHasNoSessionOnThem(t *testing.T) {
 	}
 }
 
-// relayLagAfterAnUpgrade returns how far a relay's watermark is behind the clock just after an upgrade. The allowance
-// is 20 s, and the only session has been silent for some time since a report that named fra-3.
-func relayLagAfterAnUpgrade(t *testing.T, relay string, silence int64) int64 {
-	t.Helper()
-	r := newRigAt(lastOfRelease3, 1, 8192, start, 20_000, 1<<32)
-	defer r.close()
+// silentInRelease3 returns a shard whose only session has been silent for some time since a report that named fra-3. The allowance is 20 s.
+func silentInRelease3(silence int64) (r *rig, owedFrom int64) {
+	r = newRigAt(lastOfRelease3, 1, 8192, start, 20_000, 1<<32)
 	s := r.shards[0]
 	s.do(command.KindReview, &command.Review{Lease: clock.Always.To, Start: []string{"fra-3", "ams-1"}})
 	r.runTo(r.now + 40_000)
@@ -36,8 +33,16 @@ func relayLagAfterAnUpgrade(t *testing.T, relay string, silence int64) int64 {
 	r.runTo(opened + 1000)
 	r.send(at, spoken(opened, 0, false, 0))
 	r.runTo(r.now + silence)
+	return r, opened + 1000
+}
+
+// relayLagAfterAnUpgrade returns how far a relay's watermark is behind the clock just after that shard's upgrade.
+func relayLagAfterAnUpgrade(t *testing.T, relay string, silence int64) int64 {
+	t.Helper()
+	r, _ := silentInRelease3(silence)
+	defer r.close()
 	r.raiseTo(placement.LatestClusterVersion)
-	return r.now - evidence(s.Shard, relay).Watermark
+	return r.now - evidence(r.shards[0].Shard, relay).Watermark
 }
 
 // The earlier release let a silent session hold only the relay that it had last named, and no watermark may go back.

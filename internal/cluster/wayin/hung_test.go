@@ -2,6 +2,7 @@ package wayin_test
 
 import (
 	"context"
+	"fmt"
 	"path/filepath"
 	"testing"
 	"time"
@@ -145,9 +146,18 @@ func (n network) Call(ctx context.Context, node, method string, body []byte) ([]
 	if dropped {
 		return nil, ctx.Err()
 	}
+	n.record(node, body)
 	return n.cluster.Call(ctx, node, method, body)
 }
 
 func (n network) hangs(ctx context.Context, url string) bool {
-	return n.drops(ctx, url) || n.cluster.hangs(ctx, url)
+	inVain := n.drops(ctx, url) || n.cluster.hangs(ctx, url)
+	n.record(url, inVain)
+	return inVain
+}
+
+func (c *cluster) record(to string, what any) {
+	if c.recording.Load() {
+		c.inputs.Store(fmt.Sprint(time.Now().UnixMilli(), to, what), nil)
+	}
 }

@@ -37,6 +37,9 @@ type cluster struct {
 	frozen sync.Map
 	// alone is the name of a process that is cut off from all others, both ways.
 	alone atomic.Value
+	// inputs has, as its keys, every signal and the outcome of every knock while recording, with their times.
+	inputs    sync.Map
+	recording atomic.Bool
 }
 
 type process struct {

@@ -50,6 +50,8 @@ const (
 	// restarted is no gateway's word. A later run of it has been heard, so it was dead and not cut off. Its clients can come
 	// back to that run, but only while that is up, which may be for seconds. So its clock goes by the condition of that run.
 	restarted
+	// RefusingByName is Refusing from a gateway that names every session which it keeps waiting. See refusals.go.
+	RefusingByName
 )
 
 // gateway is what a shard knows of one. Its fields are exported for storage only.
@@ -178,6 +180,13 @@ func (k *Timekeeper) Hear(id uint64) Gateway {
 
 // Heartbeat is Hear for an entry that gives the gateway's condition.
 func (k *Timekeeper) Heartbeat(id uint64, condition Condition) Gateway {
+	switch condition {
+	case RefusingByName:
+		condition = Refusing
+	case Refusing, Swamped:
+		k.becomeUnsure()
+	default:
+	}
 	number := k.Hear(id)
 	if number != 0 {
 		k.Gateways[id].Condition, k.Gateways[id].Told = condition, k.Ran
@@ -212,25 +221,6 @@ func (k *Timekeeper) add(id uint64) *gateway {
 	}
 	k.Gateways[id] = &gateway{Number: k.LastGateway}
 	return k.Gateways[id]
-}
-
-// swamped reports whether any session at all could be refused now. One gateway may be
-// overloaded by itself, but if several are, and they are most of those that are heard, it is the shard that is.
-func (k *Timekeeper) swamped() bool {
-	heard := k.conditions()
-	return heard[Swamped] > 0 || heard[Refusing] > max(1, heard[Serving])
-}
-
-// someServe reports whether a client that one gateway refuses could deliver at another.
-func (k *Timekeeper) someServe() bool { return k.conditions()[Serving] > 0 && !k.swamped() }
-
-// OthersServe is someServe as advice to a gateway that refuses, and moves no clock. It counts the gateways
-// only once between two ticks, or else an overload would cost a shard the square of their number.
-func (k *Timekeeper) OthersServe() bool {
-	if k.advice == nil {
-		k.advice = new(k.someServe())
-	}
-	return *k.advice
 }
 
 // conditions counts the gateways in each.

@@ -21,9 +21,10 @@ type Hold struct {
 	Heard   int64
 }
 
-// clock returns the gateway by whose clock the session goes, or 0 for the shard's own. That is its gateway until it has been silent there for the allowance.
+// clock returns the gateway by whose clock the session goes, or 0 for the shard's own. That is its gateway until it has been silent there for the allowance,
+// or has stopped trying at one that is overloaded.
 func (h Hold) clock(logTime LogTime) Gateway {
-	if h.Heard >= logTime.OverdueAt(h.Gateway) {
+	if h.Heard >= max(logTime.OverdueAt(h.Gateway), logTime.unheard) {
 		return h.Gateway
 	}
 	return 0

@@ -52,6 +52,8 @@ type LogTime struct {
 	horizon int64
 	margin  int64
 	lapsed  int64
+	// unheard is the time before which a session must last have been heard to have stopped trying.
+	unheard int64
 	earlier bool
 	doubts  Doubts
 	delays  *delays
@@ -93,6 +95,10 @@ type Timekeeper struct {
 	// Lapsing bounds what the deaths of several gateways add to one report's allowance. It runs with the shard's
 	// own clock, and while that stands in doubt, unless a gateway is overloaded or an owner is down. Its allowance is longer by the Lapse.
 	Lapsing *hand `cbor:",omitempty"`
+	// Listening runs with the shard's own clock while the shard is sure who waits, and its allowance is longer by the Lapse too.
+	// UnsureUntil is the time of Ran until which it is not sure.
+	Listening   *hand `cbor:",omitempty"`
+	UnsureUntil int64 `cbor:",omitempty"`
 	// Doubts is the leader's last word. InDoubt says that the shard's own clock last stood for one alone.
 	Doubts  Doubts `cbor:",omitempty"`
 	InDoubt bool   `cbor:",omitempty"`
@@ -121,6 +127,9 @@ func (k *Timekeeper) Clone() Timekeeper {
 	}
 	if k.Lapsing != nil {
 		c.Lapsing = new(k.Lapsing.clone())
+	}
+	if k.Listening != nil {
+		c.Listening = new(k.Listening.clone())
 	}
 	return c
 }
@@ -160,6 +169,9 @@ func (k *Timekeeper) Apply(t Tick) {
 	// A gap counts a little, so that a run of gaps cannot stop the watermarks for good.
 	k.Ran += min(since.Length(), maxTickGap)
 	wasDown := since.Length() > maxTickGap
+	if since.Length() > slowTick {
+		k.becomeUnsure()
+	}
 	k.awaitRetries(since, t, wasDown)
 	k.Horizon = max(k.Horizon, k.Outages.Bound(t.Now-Lag))
 	k.endWaitsOfRooms()
@@ -176,6 +188,7 @@ func (k *Timekeeper) Apply(t Tick) {
 	}
 	if runs {
 		k.serve(since, k.Lateness+k.Margin, &k.LogTime.Overdue)
+		k.listen(since, t)
 	}
 	if k.Lapsing != nil {
 		k.lapseOwnClock()
@@ -207,6 +220,9 @@ func (k *Timekeeper) publish() {
 	t.earlier, t.doubts = k.replaysEarlier() && t.Now != 0, k.Doubts
 	if k.Lapsing != nil {
 		t.lapsed = k.Lapsing.Overdue
+	}
+	if k.Listening != nil {
+		t.unheard = k.Listening.Overdue
 	}
 	delayed := func() *delays {
 		if t.delays == nil {
