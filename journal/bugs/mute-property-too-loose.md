@@ -10,4 +10,4 @@
 
 **Test.** `TestSwitchesNeitherMoveTheBlameNorHideALoss`, `TestSpeechThatCameInPartIsLostHoweverNearAMute`, `TestARepairedLossOfAMutedHostBlamesNoRelay`.
 
-**What is left.** With `-switch-seeds 100`, about ten rooms of 1,400 still break it. Most hide a brief loss within the wait for a key frame, as in `TestALossInTheWaitForAKeyFrameIsNotHidden`. In `sfu-stop` 54 and `uplink-loss` 99 the blame moves.
+**What is left.** With `-switch-seeds 100`, eleven rooms of 1,400 still broke it. Most [hid a loss in the wait for a key frame](loss-in-the-key-frame-wait.md), and that page has the four that remain.

@@ -64,6 +64,8 @@ func (v *viewing) measure(from *Sender, suspect, hints bool) {
 		case b.Kind == report.Screen && b.booked > 0 && b.booked < stillFreezeMs && !v.lossNear(i):
 		case b.Kind == report.Audio && b.booked == 0 && !b.excused && v.amidLoss(i):
 			b.lostMs = min(b.Dur, max(0, count(b.Concealed))+max(0, count(b.Silent)))
+		case b.Kind != report.Audio && b.booked > 0 && v.frozeAnew(i, from):
+			v.dateFreeze(i, excuses.within(spans{b.span}))
 		case b.Kind != report.Audio && b.booked > 0:
 			v.dateFreeze(i, excuses)
 		case b.excused:
@@ -87,6 +89,13 @@ func (v *viewing) measure(from *Sender, suspect, hints bool) {
 		}
 	})
 	v.measureAbsences(from, suspect)
+}
+
+// frozeAnew reports whether the freeze that sample i books began once the picture was back, and while its sender was in trouble.
+// The margin of an earlier switch is then no reason for it.
+func (v *viewing) frozeAnew(i int, from *Sender) bool {
+	b := &v.samples[i]
+	return b.follows && !v.samples[i-1].Stalled() && b.booked <= b.Dur+v.samples[i-1].Dur && 2*from.failing(v.Stream).Overlap(b.span) > b.Dur
 }
 
 // timesOfHeavyLoss is when the stream, or its sender's speech, lost many packets.
@@ -155,7 +164,27 @@ func (v *viewing) keyFrameWaits(excuses spans) spans {
 			waits, until = waits[:sure], clock.Always.From
 		}
 	}
-	return unite(waits)
+	if len(waits) == 0 {
+		return nil
+	}
+	return unite(waits).minus(v.timesUndecoded())
+}
+
+// timesUndecoded is when whole frames came, and none was decoded. That is no wait for a key frame, as a relay forwards nothing before one.
+// Only an app that returns from the background may have had the frames all along, and needs one for its new decoder.
+func (v *viewing) timesUndecoded() spans {
+	var undecoded, returning []clock.Span
+	for i := range v.samples {
+		if b := &v.samples[i]; b.Stalled() && b.lagging() {
+			undecoded = appendSpan(undecoded, b.span)
+		}
+	}
+	for i := 0; i < len(v.account.Reports) && len(undecoded) > 0; i++ {
+		if r := &v.account.Reports[i]; r.Hidden.On() {
+			returning = appendSpan(returning, r.Interval().Widen(0, keyFrameMs))
+		}
+	}
+	return unite(undecoded).minus(unite(returning))
 }
 
 // outOfTouch reports whether a session had lost its relay, which answers checks whether or not any track is on.

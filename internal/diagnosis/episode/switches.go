@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/symptom"
+	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/report"
@@ -53,21 +54,38 @@ func (s *Sender) findFailing(stream window.Stream, starved spans) spans {
 	var failing []clock.Span
 	find := s.finder(stream)
 	for _, a := range s.accounts {
-		way := Link{UsualRTT: leastRTT(a)}
+		way, on := Link{UsualRTT: leastRTT(a)}, clock.Span{}
 		for i := range a.Reports {
 			r := &a.Reports[i]
 			t := find(r)
 			if t == nil || t.EverMuted() || !wasOn(a, i, find) || r.At.Err > VagueErrMs || hasNothing(t, r) {
+				on = clock.Span{}
 				continue
 			}
 			way.RTT = count(r.RTT)
-			heldBack := (t.Limited == report.LimitCPU || t.Limited == report.LimitBandwidth) && 2*starved.Overlap(r.Interval()) > r.Interval().Length()
-			if heldBack || outOfTouch(r) || lostHeavily(*t) || way.Queued() && (count(t.Lost) > 0 || t.Limited == report.LimitBandwidth) {
+			on = on.Cover(r.Interval())
+			heldBack := t.Limited != report.LimitNone && 2*starved.Overlap(r.Interval()) > r.Interval().Length()
+			if heldBack || outOfTouch(r) || way.Queued() && (count(t.Lost) > 0 || t.Limited == report.LimitBandwidth) {
 				failing = appendSpan(failing, r.Interval())
+			}
+			if lossy := timeOfHeavyLoss(r); !lossy.Empty() {
+				failing = appendSpan(failing, lossy.Intersect(on))
 			}
 		}
 	}
 	return unite(failing).bridge(VagueErrMs)
+}
+
+// timeOfHeavyLoss returns the least time that a sender took to send the packets that a report books as lost, if those are many.
+// An outage is booked all at once, when it has ended.
+func timeOfHeavyLoss(r *account.Placed) (span clock.Span) {
+	for _, t := range r.Sent {
+		if lostHeavily(t) {
+			sendingMs := min(r.Interval().Length()*count(t.Lost)/max(1, count(t.Packets)), keyFrameMs)
+			span = span.Cover(r.Interval()).Cover(clock.Span{From: r.At.End - sendingMs, To: r.At.End})
+		}
+	}
+	return span
 }
 
 // failing returns what findFailing found. The sender may be nil.

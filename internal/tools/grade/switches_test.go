@@ -69,11 +69,24 @@ func TestSpeechThatCameInPartIsLostHoweverNearAMute(t *testing.T) {
 	}
 }
 
-// The encoder is still slow for some seconds after the camera has come back on.
+// Each fault lasts for a second or two after the camera has come back on, or its tile is shown again.
 func TestALossInTheWaitForAKeyFrameIsNotHidden(t *testing.T) {
-	if !knownbug.Expect(t, "No episode") {
-		holdWithSwitches(t, kindsOf(t, "slow-encoder")[0], 39, 9)
+	holdWithSwitches(t, kindsOf(t, "slow-encoder")[0], 39, 9)
+	holdWithSwitches(t, kindsOf(t, "slow-encoder")[0], 13, 9)
+	holdWithSwitches(t, kindsOf(t, "slow-decoder")[0], 80, 10)
+	holdWithSwitches(t, kindsOf(t, "uplink-loss")[0], 60, 1)
+	holdWithSwitches(t, kindsOf(t, "uplink-blackout")[0], 73, 2)
+}
+
+// A decoder stalls for the second or two between two switches, and a stopped relay is taken for the uplink of a camera that has just come on.
+func TestSwitchesHideNothingInTheHardestRooms(t *testing.T) {
+	if knownbug.Expect(t, "No episode") {
+		return
 	}
+	holdWithSwitches(t, kindsOf(t, "slow-decoder")[0], 19, 10)
+	holdWithSwitches(t, kindsOf(t, "slow-decoder")[0], 86, 10)
+	holdWithSwitches(t, kindsOf(t, "sfu-stop")[0], 54, 12)
+	holdWithSwitches(t, kindsOf(t, "uplink-loss")[0], 99, 1)
 }
 
 // holdWithSwitches judges all of one room's tickets, and returns how many of those with a clear and decidable answer are right.
