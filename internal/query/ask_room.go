@@ -143,9 +143,8 @@ func joined(outcomes []outcome, named bool) outcome {
 // it adds those of any other that the person was in then.
 func (d *Service) addOtherRooms(ctx context.Context, q *inquiry, o outcome) error {
 	stated := o.readings.Stated
-	for i := range q.ticket.Rivals {
-		rival := &q.ticket.Rivals[i]
-		if rival.Room == o.split.Room || slices.ContainsFunc(stated(), func(r ticketparse.Reading) bool { return r.Room == rival.Room }) {
+	for _, rival := range d.rivalsOf(ctx, q.ticket, o.split.Room) {
+		if slices.ContainsFunc(stated(), func(r ticketparse.Reading) bool { return r.Room == rival.Room }) {
 			continue
 		}
 		switch other, err := d.identify(ctx, q, rival); {

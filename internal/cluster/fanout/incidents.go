@@ -10,14 +10,11 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
 
-	"example.com/freezeframe/internal/cluster/rpc"
 	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/votes"
 	"example.com/freezeframe/internal/lib/apierr"
-	"example.com/freezeframe/internal/lib/panics"
-	"example.com/freezeframe/internal/lib/sleep"
 )
 
 const (
@@ -152,7 +149,8 @@ func (r *Router) IncidentsAt(ctx context.Context, subject incident.Subject, span
 		if err != nil {
 			return nil, err
 		}
-		found, err := r.incidentsFromAnyCopy(ctx, home, c)
+		// A shard with no majority stores no further judgement, and must not keep the rooms of other shards from their verdicts.
+		found, err := readAnyCopy[[]incident.Incident](ctx, r, home, incidentsDuringMethod, c)
 		if err == nil {
 			r.links.recent.Add(c, link{time.Now(), found})
 		}
@@ -165,39 +163,6 @@ func (r *Router) IncidentsAt(ctx context.Context, subject incident.Subject, span
 	case <-ctx.Done():
 		return nil, apierr.New(apierr.Unavailable, "the incidents of that time could not be looked up in time; try again")
 	}
-}
-
-// incidentsFromAnyCopy reads a case's incidents from a majority of their shard or, if it has none, from a copy that is left.
-// Such a shard stores no further judgement, and must not keep the rooms of other shards from their verdicts.
-func (r *Router) incidentsFromAnyCopy(ctx context.Context, home uint32, c incident.Case) ([]incident.Incident, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	copies := r.cluster.Replicas(home)
-	survivors := make(chan []incident.Incident, len(copies))
-	askCopy := func(addr string) {
-		var err error
-		defer panics.Panic("a call to a surviving copy", &err)
-		found, err := rpc.Ask[[]incident.Incident](ctx, r.peers, addr, incidentsDuringMethod, r.address(shardRequest[incident.Case]{home, 1, c}))
-		if err == nil {
-			survivors <- *found
-			cancel()
-		}
-	}
-	go func() {
-		if sleep.For(ctx, hedgeAfter+r.trips(1)) && r.losesMajority(ctx, home) {
-			for _, addr := range copies {
-				go askCopy(addr)
-			}
-		}
-	}()
-	found, err := readShard[[]incident.Incident](ctx, r, home, incidentsDuringMethod, c)
-	if outOfOrder(err) {
-		<-ctx.Done()
-	}
-	if err != nil && len(survivors) > 0 {
-		return <-survivors, nil
-	}
-	return found, err
 }
 
 func (replicas Replicas) incidentsDuring(ctx context.Context, request *shardRequest[incident.Case]) ([]incident.Incident, error) {

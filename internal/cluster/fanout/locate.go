@@ -111,6 +111,20 @@ func (r *Router) askHomes(ctx context.Context, room string, candidates []uint32)
 	return 0, false, nil
 }
 
+// Lacks makes the router a query.Directory.
+func (r *Router) Lacks(ctx context.Context, room string) bool {
+	m, _ := r.cluster.Map()
+	vacant := false
+	for _, id := range homes(m, room) {
+		location, err := readAnyCopy[shard.Location](ctx, r, id, locateMethod, room)
+		if err != nil || location == shard.Here {
+			return false
+		}
+		vacant = vacant || location == shard.Vacant
+	}
+	return vacant
+}
+
 // relocate returns another home to try, if a room's likely one has failed in a way that the wrong shard would. Otherwise it returns an error.
 func (r *Router) relocate(ctx context.Context, room string, tried uint32, failure error) (uint32, error) {
 	_, settled := r.likelyHome(room)

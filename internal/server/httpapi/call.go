@@ -32,6 +32,8 @@ type call struct {
 	audited, answered bool
 	// looksUp says that the route gives out stored data, and withheld that none of it may leave, for want of an entry.
 	looksUp, withheld bool
+	// admission is how long it took to find out who calls, which for a sign-in means asking the cluster.
+	admission time.Duration
 }
 
 // handler answers a call, or returns the error to answer with.
@@ -50,6 +52,7 @@ func (s *Server) serve(rt endpoint) http.Handler {
 		}
 		w.Header().Set("Cache-Control", "no-store")
 		err := s.admit(c, rt.who)
+		c.admission = time.Since(start)
 		if err == nil {
 			err = s.answer(w, c, rt)
 		}
