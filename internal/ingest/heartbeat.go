@@ -82,7 +82,7 @@ func (q *queue) name(s *Stream) {
 	}
 }
 
-// nameStuck names the sessions whose first parts are slow to reach the shard. It runs under the queue's lock.
+// nameStuck names the newcomers whose first parts are slow to reach the shard. It runs under the queue's lock.
 func (q *queue) nameStuck(now time.Time) {
 	stuckBefore := now.Sub(q.batcher.started) - slowPart - q.batcher.options.WriteTrips()
 	nameIn := func(e *entry) {
@@ -90,7 +90,7 @@ func (q *queue) nameStuck(now time.Time) {
 			if p.at > stuckBefore {
 				return
 			}
-			if !p.stream.known {
+			if !p.stream.known && !p.stream.allowance.delivered {
 				q.name(p.stream)
 			}
 		}

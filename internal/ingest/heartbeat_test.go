@@ -205,3 +205,27 @@ func TestASessionWhoseFirstReportsAreStuckOnTheWayIsNamed(t *testing.T) {
 func (r beating) named(at command.Address) bool {
 	return slices.ContainsFunc(r.shards.Heartbeats(at.Shard), func(beat command.Heartbeat) bool { return slices.Contains(beat.Waiting, at) })
 }
+
+// So many names at once would stop the allowance of all the shard's rooms.
+func TestSessionsThatPostAtASlowGatewayAreNotNamedForEachPost(t *testing.T) {
+	runBeating(t, ingest.Options{}, func(r beating) {
+		postAll := func(seq int) {
+			var posting sync.WaitGroup
+			for slot := range uint32(2 * command.MostWaiting) {
+				posting.Go(func() {
+					r.want(r.save(command.Address{Shard: anna.Shard, Lane: 1, Slot: slot}, reports("a", seq, 1)), "")
+				})
+			}
+			posting.Wait()
+		}
+		postAll(0)
+		r.shards.Before(func(context.Context, uint32) error {
+			time.Sleep(2400 * time.Millisecond)
+			return nil
+		})
+		postAll(1)
+		if slices.ContainsFunc(r.shards.Heartbeats(anna.Shard), func(beat command.Heartbeat) bool { return beat.Condition == watermark.Swamped }) {
+			r.Error("the gateway said that it was swamped")
+		}
+	})
+}

@@ -49,11 +49,12 @@ type allowance struct {
 	// refusedAt is the Batcher's second of its first refusal since its last turn, for want of room or of a shard, or 0.
 	refusedAt int32
 	// namedAt is the Batcher's second at which the shard was told that the session is kept waiting here, or 0 if it has delivered since.
-	namedAt int32
-	held    int32
-	sender  bool   // it has reported a sent track
-	layout  uint64 // the hash of the last layout sent
-	names   naming
+	namedAt   int32
+	held      int32
+	sender    bool   // it has reported a sent track
+	delivered bool   // its shard has accepted a part from this gateway
+	layout    uint64 // the hash of the last layout sent
+	names     naming
 }
 
 func (a *allowance) take(now time.Duration, size, surcharge int) error {
