@@ -6,27 +6,36 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/freezeframe/internal/cluster/dispatch"
 	"example.com/freezeframe/internal/cluster/placement"
+	"example.com/freezeframe/internal/cluster/rpc"
 	"example.com/freezeframe/internal/lib/apierr"
 )
 
-// namedGroups is how many groups a message lists.
-const namedGroups = 5
+const (
+	// namedGroups is how many groups a message lists.
+	namedGroups = 5
+	// refusalPatience is two round trips between far regions. A machine refuses a connection in one.
+	refusalPatience = 500 * time.Millisecond
+)
 
 // vouch passes an operator's word to every copy, and returns the groups that were waiting. It fails
 // if some group stays down because the word does not cover a loss. The others go on all the same.
 func (h *Host) vouch(ctx context.Context, request *dispatch.Vouch) (waiting []uint32, _ error) {
+	stopped := h.stoppedNodes(ctx)
 	if !request.AcceptLoss {
 		if err := h.route.CheckVouch(ctx); err != nil {
 			return nil, err
 		}
 	}
 	groups := h.node.Groups()
-	var refused, unreadable []uint32
+	var refused, unreadable, held []uint32
+	var heldFor time.Duration
 	for _, number := range slices.Sorted(maps.Keys(groups)) {
 		g := groups[number]
+		g.NoteStopped(stopped)
 		vouch := g.Vouch
 		if request.AcceptLoss {
 			vouch = g.AcceptLoss
@@ -41,12 +50,17 @@ func (h *Host) vouch(ctx context.Context, request *dispatch.Vouch) (waiting []ui
 		}
 		if wait := g.Wait(); wait.Lossy && (wait.Curable || request.AcceptLoss) {
 			refused = append(refused, number)
+		} else if wait.Held > 0 && wait.Curable {
+			held, heldFor = append(held, number), max(heldFor, wait.Held)
 		}
 		waiting = append(waiting, number)
 	}
 	switch {
 	case len(unreadable) > 0 && !request.AcceptLoss:
 		return nil, apierr.New(apierr.Conflict, "node %s %s", h.addr, describeUnreadable(unreadable))
+	case len(refused) == 0 && len(held) > 0:
+		return nil, apierr.New(apierr.Conflict, "node %s cannot go on with %s yet: the absent node may only be cut off, and would then let an old copy of this disk pass. "+
+			"Give the vouch again in %v, or as soon as that node's machine refuses connections", h.addr, listGroups(held), heldFor.Truncate(time.Second)+time.Second)
 	case len(refused) == 0:
 		return append(waiting, unreadable...), nil
 	case request.AcceptLoss:
@@ -54,6 +68,19 @@ func (h *Host) vouch(ctx context.Context, request *dispatch.Vouch) (waiting []ui
 	}
 	return nil, apierr.New(apierr.Conflict, "node %s has lost data of %s, which an absent node may be alone in holding. Start that node. If it is gone for good, give that data up with --accept-loss",
 		h.addr, listGroups(refused))
+}
+
+// stoppedNodes returns the members whose machines say that they do not run.
+func (h *Host) stoppedNodes(ctx context.Context) (stopped []placement.NodeID) {
+	ctx, cancel := context.WithTimeout(ctx, refusalPatience)
+	defer cancel()
+	m, _ := h.route.Map()
+	for i, presence := range h.config.Peers.Probe(ctx, m.Addresses()) {
+		if presence == rpc.Closed {
+			stopped = append(stopped, m.Nodes[i].ID)
+		}
+	}
+	return stopped
 }
 
 func describeUnreadable(numbers []uint32) string {

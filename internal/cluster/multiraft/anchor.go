@@ -3,6 +3,7 @@ package multiraft
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -17,6 +18,7 @@ import (
 //
 // A copy anchors itself as it stops, and when the third voter has long been silent. Invariant: while a peer holds an
 // anchor, every process of that copy ignores all other voters. Neither side writes an anchor to disk, where it could be copied.
+// Only a vouch ends an anchor without the peer, and anchor_lapse.go keeps the invariant through that.
 //
 // The peer drops its holds when it learns that the voters have changed. Replacing the peer takes two such changes, and
 // neither can commit without it. So by the time that the map retires it, it holds nothing, and the copy needs no release.
@@ -33,7 +35,7 @@ const (
 	answerTicks = leaderlessTicks
 	// Up to mostMissedTicks in a row count toward a peer's silence. A longer gap is a pause, in which the copy could hear nobody.
 	mostMissedTicks = 20
-	// A process that has stood still for overruledTicks may have missed a vouch, which would have voided the anchors that it holds.
+	// A process that has stood still for overruledTicks may have missed a vouch that accepts a loss, which does not wait for the anchors that it holds.
 	overruledTicks = 100
 )
 
@@ -74,10 +76,14 @@ type anchoring struct {
 	// holds has an entry with only an id for each offer that has not been taken up.
 	holds     map[placement.ReplicaID]anchor
 	returning returning
+	renewals  renewals
 }
 
-func newAnchoring() anchoring {
-	return anchoring{heardAt: map[placement.ReplicaID]int{}, holds: map[placement.ReplicaID]anchor{}}
+func newAnchoring(now time.Time) anchoring {
+	return anchoring{
+		heardAt: map[placement.ReplicaID]int{}, holds: map[placement.ReplicaID]anchor{},
+		renewals: renewals{sentAt: now, takenAt: map[placement.ReplicaID]time.Time{}},
+	}
 }
 
 // anchorClock also counts the ticks that a busy node has missed. Its other timers may run slow, but operators are promised this minute.
@@ -149,6 +155,7 @@ func (g *Group) tickAnchor() {
 	if a.peer != 0 && g.want.Retired(a.peer) {
 		a.peer = 0
 	}
+	g.recordAnchor()
 	g.askIfIgnored()
 	if g.ticks%retryTicks != 0 && !a.leaving {
 		return
@@ -189,21 +196,29 @@ func (g *Group) sendAnchor() {
 	if a.phase == releasing {
 		m = message{kind: msgAnchorRelease, to: a.peer, index: a.id}
 	}
-	// A power cut must not take the end of the log, which the next process has to reach, nor the members that let it do without an anchor.
-	if !g.log.AfterSync(func() { g.do(func() { g.send(m) }) }) {
+	g.recordAnchor()
+	send := func() {
+		if m.kind == msgAnchor {
+			a.renewals.sentAt, a.renewals.stopped = g.node.config.now(), nil
+		}
 		g.send(m)
+	}
+	// A power cut must not take the end of the log, which the next process has to reach, nor the members that let it do without an anchor.
+	if !g.log.AfterSync(func() { g.do(send) }) {
+		send()
 	}
 }
 
 // receiveAnchor handles both sides of the exchange. The peer's answer to an anchor or a release says whether it now holds it.
 func (g *Group) receiveAnchor(m *message) {
 	a := &g.anchoring
+	g.dropIfLapsed(m.from)
 	switch hold := a.holds[m.from]; m.kind {
 	case msgAnchorRequest:
 		able := g.mayAnchor() && g.members.votes(m.from) && !g.node.stopping.Load()
 		if able && hold.id == 0 && m.hint != 0 {
 			hold.id = g.random.Uint64() | 1
-			a.holds[m.from] = hold
+			a.holds[m.from], a.renewals.takenAt[m.from] = hold, g.node.config.now()
 		}
 		g.send(message{kind: msgAnchorOffer, to: m.from, hint: m.hint, index: hold.id, reject: !able, commit: a.stanceToward(m.from)})
 	case msgAnchorOffer:
@@ -216,7 +231,7 @@ func (g *Group) receiveAnchor(m *message) {
 	case msgAnchor:
 		theirs := decodeAnchor(m)
 		if theirs.id == hold.id && hold.id != 0 {
-			a.holds[m.from] = theirs
+			a.holds[m.from], a.renewals.takenAt[m.from] = theirs, g.node.config.now()
 		}
 		g.send(message{kind: msgAnchorState, to: m.from, index: theirs.id, reject: theirs.id != hold.id})
 	case msgAnchorRelease:
@@ -242,6 +257,7 @@ func (g *Group) receiveAnchor(m *message) {
 // holdFor returns the anchor to pass on to a copy that has restarted, if any. Anything else that it had here is void from now on.
 func (g *Group) holdFor(id placement.ReplicaID) []*pb.Entry {
 	g.notePause(int(g.node.sinceTick() / tick)) // a process that wakes can be asked before its first tick
+	g.dropIfLapsed(id)
 	// Once its successor votes, a copy that is leaving can be done without: see outvotes.
 	outvoted := g.state.Commit < g.knowledge.changeAt && !slices.Contains(g.want.Members, g.id)
 	if hold := g.anchoring.holds[id]; hold.isHeld() && g.mayAnchor() && !outvoted {
@@ -256,6 +272,7 @@ func (g *Group) holdFor(id placement.ReplicaID) []*pb.Entry {
 func (g *Group) inherit(peer placement.ReplicaID, inherited anchor) {
 	a := &g.anchoring
 	a.peer, a.anchor, a.phase, a.answerBy = peer, inherited, held, g.ticks+answerTicks+g.node.trips(4)
+	g.recordAnchor()
 	for _, id := range g.others(g.members.voters) {
 		if _, heard := a.heardAt[id]; !heard {
 			a.heardAt[id] = g.anchorClock() - anchorTicks

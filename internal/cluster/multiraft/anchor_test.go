@@ -18,17 +18,11 @@ func TestAnAnchorThatAVouchOverruledIsNotHandedBackLater(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulateLong(t, func(s *simulation) {
-				a, b, c := s.cast()
-				s.isolate(a)
-				s.run(4 * simulatedAnchorTicks) // b and c anchor themselves to each other
-				for _, h := range []*host{a, b, c} {
-					h.node.config.anchorTicks = anchorTicks
-				}
-				s.heal()
-				s.isolate(c)
+				a, b, c := s.strand()
 				overrule(s, b)
 				s.until("it asks for an operator", b.group().NeedsVouch)
-				b.group().Vouch() // b has the disk that it always had
+				c.node.config.holdLife = holdLife
+				b.group().AcceptLoss() // which does not wait for the hold to lapse; b has the disk that it always had
 				s.run(100)
 				s.heal()
 				s.expectProgress()

@@ -6,8 +6,8 @@
 //     one.
 //   - A read sees every command that was acknowledged before the read began, whichever copy serves it.
 //
-// Where it cannot keep them, it refuses to serve. Only an operator's vouch overrules that. Neither guarantee rests on a
-// clock. Time is counted in ticks, which decide when to hold an election, but never whether an answer is right.
+// Where it cannot keep them, it refuses to serve. Only an operator's vouch overrules that. Without one, neither guarantee
+// rests on a clock. Time is counted in ticks, which decide when to hold an election, but never whether an answer is right.
 //
 // Raft itself is go.etcd.io/raft. The rest of this comment is about what we add to it, and why that is safe. The code
 // calls a copy a replica, and its state a machine.
@@ -45,7 +45,7 @@
 // That would make a restart wait for a dead peer. To avoid it, a copy anchors itself beforehand: it tells one peer
 // where its log ends, and ignores the other until it is released (anchor.go). Every majority that counts the copy then
 // includes the first peer, whose word alone ends the quarantine. The anchor is kept only in memory, where no snapshot
-// of a disk can bring it back.
+// of a disk can bring it back. It lapses if the copy stays away, so that a vouch can outwait it (anchor_lapse.go).
 //
 // # Vouches and eras
 //

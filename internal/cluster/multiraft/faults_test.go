@@ -77,9 +77,8 @@ func (s *simulation) forget(h *host) {
 	s.start(h)
 }
 
-// mayForget is also false while a peer holds an anchor that a vouch has overruled, and has not been in touch since to learn so.
 func (s *simulation) mayForget(h *host) bool {
-	return !slices.ContainsFunc(s.hosts, func(other *host) bool { return other != h && (other.forgot || s.holdsOverruled(other, h)) })
+	return !slices.ContainsFunc(s.hosts, func(other *host) bool { return other != h && other.forgot })
 }
 
 func (s *simulation) isolate(h *host) {
@@ -330,8 +329,7 @@ func TestAnOperatorCanReleaseAnAnchor(t *testing.T) {
 		s.run(4 * simulatedAnchorTicks)
 		s.crash(c)
 		s.heal()
-		s.until("it asks for an operator", b.group().NeedsVouch)
-		b.group().Vouch()
+		s.vouchUntilTaken(b)
 		s.expectProgress()
 	})
 }

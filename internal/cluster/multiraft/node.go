@@ -61,6 +61,7 @@ type Config struct {
 	simulated   *rand.Rand
 	addr        string
 	anchorTicks int
+	holdLife    time.Duration
 	send        func(class rpc.Class, addr, method string, fill func(dst []byte) []byte) error
 	stream      func(ctx context.Context, addr, method string, body []byte) (io.ReadCloser, error)
 	spawn       func(work func())
@@ -112,7 +113,7 @@ func (v *view) with(g *Group) *view {
 // Open recovers the node's log. No replica runs until Follow.
 func Open(config Config) (*Node, error) {
 	config.addr, config.anchorTicks, config.send, config.spawn = config.Server.Addr(), anchorTicks, config.Peers.Send, func(work func()) { go work() }
-	config.stream, config.now = config.Peers.Stream, time.Now
+	config.stream, config.now, config.holdLife = config.Peers.Stream, time.Now, holdLife
 	n, err := open(config)
 	if err != nil {
 		return nil, err
@@ -271,7 +272,7 @@ func (n *Node) newGroup(number uint32, log *wal.Log, want *placement.Group) *Gro
 		seed = n.config.simulated.Uint64
 	}
 	g := &Group{
-		random: rand.New(rand.NewPCG(seed(), seed())), anchoring: newAnchoring(), eras: eraCheck{cut: map[uint64]uint64{}},
+		random: rand.New(rand.NewPCG(seed(), seed())), anchoring: newAnchoring(n.config.now()), eras: eraCheck{cut: map[uint64]uint64{}},
 		node: n, number: number, id: placement.ReplicaID(state.Owner), log: log, want: want,
 		logger: slog.With("node", n.config.addr, "group", placement.GroupName(number)),
 		wake:   make(chan struct{}, 1), done: make(chan struct{}),

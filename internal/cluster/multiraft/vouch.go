@@ -3,6 +3,7 @@ package multiraft
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"example.com/freezeframe/internal/cluster/placement"
 )
@@ -96,7 +97,7 @@ func (g *Group) waitsForPeers() bool {
 // mayOverrule reports whether a vouch can be acted on now.
 func (g *Group) mayOverrule(acceptLoss bool) bool {
 	a := g.audience()
-	if !a.majority || !g.apply.tried || g.state.Lossy && !a.whole && !acceptLoss {
+	if !a.majority || !g.apply.tried || !acceptLoss && (g.state.Lossy && !a.whole || g.heldFor(a.present) > 0) {
 		return false
 	}
 	// Of the copies whose machines have outlived every log, the one that has most goes first.
@@ -165,6 +166,8 @@ type Wait struct {
 	Lossy bool
 	// Unreadable means that it waits for its disk alone. It has lost nothing.
 	Unreadable bool
+	// Held is for how much longer an absent peer may hold its anchor. Until then only AcceptLoss ends the wait.
+	Held time.Duration
 }
 
 // Wait returns the zero Wait if the copy waits for no one.
@@ -174,12 +177,12 @@ func (g *Group) Wait() Wait {
 	if g.unreadable() {
 		return Wait{Unreadable: true}
 	} else if g.stranded() {
-		return Wait{Long: true, Curable: true}
+		return Wait{Long: true, Curable: true, Held: g.heldFor(nil)}
 	} else if !g.waitsForPeers() {
 		return Wait{}
 	}
 	a := g.audience()
-	return Wait{Long: g.ticks-g.recovery.since >= g.node.leaderless(), Curable: a.majority && !a.led, Lossy: g.state.Lossy && !a.whole}
+	return Wait{Long: g.ticks-g.recovery.since >= g.node.leaderless(), Curable: a.majority && !a.led, Lossy: g.state.Lossy && !a.whole, Held: g.heldFor(a.present)}
 }
 
 // NeedsVouch reports whether the replica has waited so long for a peer that an operator should know.
@@ -195,6 +198,9 @@ func (g *Group) AcceptLoss() (waiting bool) { return g.vouch(true) }
 func (g *Group) vouch(acceptLoss bool) (waiting bool) {
 	g.do(func() {
 		waiting = g.stranded()
+		if waiting && !acceptLoss && g.heldFor(nil) > 0 {
+			return
+		}
 		if waiting {
 			g.logger.Warn("an operator has released this copy from its anchor", "peer", g.node.addrOf(g.anchoring.peer))
 			g.anchoring.peer = 0

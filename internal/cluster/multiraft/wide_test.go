@@ -159,27 +159,9 @@ func (s *simulation) vouchTruthfully() {
 			continue
 		}
 		s.note("n%d is vouched for", h.number)
-		for _, other := range s.hosts {
-			if peer := other.group(); peer != nil && peer.anchoring.holds[g.id].id != 0 {
-				h.overruled = append(h.overruled, peer.anchoring.holds[g.id].id)
-			}
-		}
 		g.Vouch()
 		s.run(s.random.IntN(3))
 	}
-}
-
-func (s *simulation) holdsOverruled(holder, of *host) bool {
-	g := holder.group()
-	if g == nil {
-		return false
-	}
-	for _, hold := range g.anchoring.holds {
-		if slices.Contains(of.overruled, hold.id) {
-			return true
-		}
-	}
-	return false
 }
 
 // Here the operator vouches for whoever asks, whatever its disk has forgotten. Commands are lost, but the copies must end up the same.

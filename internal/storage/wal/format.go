@@ -24,6 +24,8 @@ const (
 
 	flagLossy   = 1
 	flagDropped = 2
+	// anchorShift is where State.AnchoredAt begins among the flags.
+	anchorShift = 2
 )
 
 var (
@@ -147,7 +149,7 @@ type placed struct {
 
 // appendHead appends all that comes before the entries.
 func (r *record) appendHead(dst []byte) []byte {
-	var flags uint64
+	flags := r.state.AnchoredAt << anchorShift
 	if r.state.Lossy {
 		flags |= flagLossy
 	}
@@ -169,7 +171,8 @@ func parseRecords(payload []byte) ([]record, error) {
 		r := record{group: uint32(in.Uint())}
 		flags := in.Uint()
 		r.dropped = flags&flagDropped != 0
-		r.state = State{Owner: in.Uint(), Term: in.Uint(), Vote: in.Uint(), Commit: in.Uint(), Base: in.Uint(), BaseTerm: in.Uint(), Lossy: flags&flagLossy != 0}
+		r.state = State{Owner: in.Uint(), Term: in.Uint(), Vote: in.Uint(), Commit: in.Uint(), Base: in.Uint(), BaseTerm: in.Uint()}
+		r.state.Lossy, r.state.AnchoredAt = flags&flagLossy != 0, flags>>anchorShift
 		r.last = in.Uint()
 		r.state.Members = string(in.Bytes())
 		for n := in.Uint(); n > 0 && in.Err() == nil; n-- {

@@ -24,6 +24,8 @@ type State struct {
 	Base, BaseTerm uint64
 	// Lossy means that the replica is known to lack things that it may once have promised.
 	Lossy bool
+	// AnchoredAt is the node that the replica may have told that it ignores the third, or 0.
+	AnchoredAt uint64
 	// Members is the group's membership, in the caller's encoding.
 	Members string
 }
