@@ -43,6 +43,9 @@ Edges can be started and stopped at will.`,
 	}
 	f := cmd.Flags()
 	f.Var((*items)(&config.Peers), "peers", "the peer `addresses` of some nodes (required)")
+	// Lets a rehearsal have edges; no gain was measured. Off, as an edge of the running cluster whose --peers are now a trial's
+	// would take its clients there. Turn it on only for a trial's own edges. See journal/trial-or-replacement.md.
+	f.BoolVar(&config.ServeTrial, "serve-trial", false, "also serve a cluster that is a trial restore")
 	addLaneSizeFlag(f, &config)
 	shared.addFlags(f)
 	_ = cmd.MarkFlagRequired("peers")

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"example.com/freezeframe/internal/apiclient"
+	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/lib/sleep"
 	"example.com/freezeframe/internal/storage/backup"
 )
@@ -22,7 +23,7 @@ func newInitCommand() *cobra.Command {
 		Short: "Found a cluster of empty nodes",
 		Long: `Found a cluster of the node at --url and its --peers, and wait until that node serves.
 Every one of them must answer and be empty. Nothing else founds a cluster: an empty node joins one, or answers 503.
-A restore while the backup's cluster still runs is a trial, which never takes that one's place.
+A restore while the backup's cluster still runs is a trial, which never takes that one's place. If init cannot tell, it asks for --as.
 If this is cut short, it is safe to run again. It needs an operator key.`,
 		Example: `  freezeframe init --url https://a.internal:7400 --keys keys.json
   freezeframe init --url https://a.internal:7400 --keys keys.json --restore backup.zip --erasures a.audit.jsonl,b.audit.jsonl`,
@@ -60,6 +61,9 @@ func explainFounding(founded *apiclient.Founding) string {
 			"To replace that cluster instead, stop its nodes, empty these, and restore again."
 	case len(founded.StillRunning) > 0:
 		return "The cluster is founded.\n" + running + ", and what it acknowledges does not reach this one.\nStop those nodes and their edges now."
+	case founded.Unsought:
+		return "The cluster is founded, as the replacement of the backup's cluster, and takes its clients' tokens.\n" +
+			"A backup from before 4.0.0 does not say where that cluster is. If it still runs, empty these nodes now, and restore with --as trial."
 	}
 	return "The cluster is founded."
 }
@@ -89,6 +93,7 @@ type restoreFlags struct {
 	logs       []string
 	noErasures bool
 	trustLogs  bool
+	as         string
 }
 
 func (r *restoreFlags) add(f *pflag.FlagSet) {
@@ -100,6 +105,7 @@ func (r *restoreFlags) add(f *pflag.FlagSet) {
 	// Repeats the erasures of logs that init cannot tie to the backup. Off, as a rehearsal's logs would destroy rooms, and another
 	// cluster's would repeat nothing. Turn it on only after init has refused the right logs. See journal/bugs/rehearsal-erases-real-room.md.
 	f.BoolVar(&r.trustLogs, "trust-logs", false, "take the logs for those of the backup's cluster and its replacements, where init cannot tell")
+	f.StringVar(&r.as, "as", "", "the restore's `purpose`, trial or replacement, where init cannot see whether the backup's cluster still runs")
 }
 
 // read returns the zero Restore if there is no --restore.
@@ -108,6 +114,8 @@ func (r *restoreFlags) read() (restore apiclient.Restore, err error) {
 	switch {
 	case r.backup == "" && (hasLogs || r.noErasures):
 		return restore, usagef("--erasures and --no-erasures go with --restore")
+	case !placement.Purpose(r.as).Valid(), r.backup == "" && r.as != "":
+		return restore, usagef("--as goes with --restore, and is trial or replacement")
 	case r.backup == "":
 		return restore, nil
 	case hasLogs == r.noErasures:
@@ -119,7 +127,7 @@ func (r *restoreFlags) read() (restore apiclient.Restore, err error) {
 		return restore, err
 	}
 	defer file.Close()
-	restore.Backup = r.backup
+	restore.Backup, restore.As = r.backup, r.as
 	if hasLogs {
 		restore.Erasures, err = readErasures(r.backup, r.logs, r.trustLogs)
 	}

@@ -44,6 +44,7 @@ If all their directories are empty, up founds a cluster, as init does.`,
 			}
 			config.Restore, config.EdgeFlags = restore, changedFlags(tuning)
 			config.NodeFlags = append(changedFlags(storing), config.EdgeFlags...)
+			config.EdgeFlags = append(config.EdgeFlags, "--serve-trial") // they are this cluster's own, whatever it is
 			forgetDefaults(cmd.Flags(), &storage)
 			config.OnExit = func(name string, err error) {
 				cmd.PrintErrf("%s ended (%v). Its command in cluster.json starts it again.\n", name, cmp.Or[any](err, "shut down"))

@@ -6,6 +6,7 @@ import (
 	"io"
 	"mime/multipart"
 	"net/http"
+	"net/url"
 	"os"
 	"strings"
 
@@ -18,6 +19,8 @@ type Restore struct {
 	Backup string
 	// Erasures are those that the backup may lack.
 	Erasures []byte
+	// As is "trial" or "replacement", if the operator has said which.
+	As string
 }
 
 // FirstURL returns the first of the nodes' URLs.
@@ -25,9 +28,11 @@ func (c *Client) FirstURL() string { return c.config.URLs[0] }
 
 // Founding is what a restore has found of the cluster that its backup is of.
 type Founding struct {
-	// StillRunning are the nodes that answer for it. With Trial, they are most of its nodes.
+	// StillRunning are the nodes that answer for it. With Trial, it goes on.
 	StillRunning []string `json:"still_running"`
 	Trial        bool     `json:"trial"`
+	// Unsought says that nothing named its nodes.
+	Unsought bool `json:"unsought"`
 }
 
 // Init founds a cluster of the node at the URL and its peers.
@@ -43,6 +48,9 @@ func (c *Client) Init(ctx context.Context, node string, restore Restore) (*Found
 			return nil, err
 		}
 		defer file.Close()
+		if restore.As != "" {
+			out.URL.RawQuery = url.Values{"as": {restore.As}}.Encode()
+		}
 		attach(out, restore.Erasures, file)
 	}
 	body, err := c.send(out)

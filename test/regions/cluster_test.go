@@ -98,7 +98,7 @@ func found(t *testing.T, roundTrips map[string]time.Duration) *cluster {
 	}
 	starting.Go(func() error {
 		for {
-			if _, err := founder.Found(ctx, nil); !apierr.Is(err, apierr.Unavailable) || !sleep.For(ctx, 100*ms) {
+			if _, err := founder.Found(ctx, "", nil); !apierr.Is(err, apierr.Unavailable) || !sleep.For(ctx, 100*ms) {
 				return err
 			}
 		}

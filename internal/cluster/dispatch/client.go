@@ -38,6 +38,8 @@ type Config struct {
 	Peers *rpc.Client
 	// Seeds are the peer addresses of some nodes. One that answers is enough.
 	Seeds []string
+	// ServeTrial lets an edge take a trial restore for its cluster.
+	ServeTrial bool
 	// Now is the wall clock. The default is time.Now.
 	Now func() time.Time
 	// Self is the process's own peer address, if it is a node, and Map the last map that it knew.

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -27,7 +28,7 @@ func (c *Client) findCluster() {
 	explain := rate.Sometimes{Interval: explainEvery}
 	for c.Cluster() == 0 {
 		seen, silence := c.askSeeds()
-		m, refusal := seen.Choose(c.config.Self, c.config.Seeds)
+		m, refusal := c.choose(seen)
 		c.mu.Lock()
 		c.learn(m)
 		c.lastErr = cmp.Or(refusal, silence, c.lastErr)
@@ -39,6 +40,18 @@ func (c *Client) findCluster() {
 			return
 		}
 	}
+}
+
+var errOnlyTrial = errors.New("only a trial restore answers. Correct this edge's --peers, or start it with --serve-trial if it is meant for the trial")
+
+// choose keeps an edge out of a trial unless it was started for one. Its peers cannot show that, as the trial may run on
+// all the machines that its cluster once had.
+func (c *Client) choose(seen placement.Sightings) (*placement.Map, error) {
+	m, err := seen.Choose(c.config.Self, c.config.Seeds)
+	if m != nil && m.Lineage.Trial && c.config.Self == "" && !c.config.ServeTrial {
+		return nil, errOnlyTrial
+	}
+	return m, err
 }
 
 // askSeeds returns the seeds' maps, and the failure of one that gave none.
@@ -69,7 +82,7 @@ func (c *Client) askSeeds() (seen placement.Sightings, silence error) {
 				seen[a.seed] = a.health.Map
 			}
 		case <-overdue:
-			if m, _ := seen.Choose(c.config.Self, seeds); m != nil && seen.HasAll(m, seeds) {
+			if m, _ := c.choose(seen); m != nil && seen.HasAll(m, seeds) {
 				return seen, silence
 			}
 		}

@@ -54,9 +54,11 @@ type promise struct {
 // Backup is what a cluster is restored from.
 type Backup struct {
 	placement.Source
-	// Origin and Members are those of the backup's cluster, if it names them.
-	Origin  uint64
-	Members []string
+	// Origin is that of the backup's cluster, and Members are its last nodes, if those are known. It may have had FormerMembers before.
+	Origin                 uint64
+	Members, FormerMembers []string
+	// As is the operator's word on what the restore is for, if they have given it.
+	As placement.Purpose
 	// FoundingShards is less than Shards if that cluster had added some.
 	Shards, FoundingShards int
 	Snapshot               func(shard uint32) (io.ReadCloser, error)
@@ -136,7 +138,10 @@ func (e *entry) prepare(ctx context.Context, a *attempt, load func() (*Backup, e
 			return nil, err
 		}
 		a.backup.Store(backup)
-		a.predecessor = h.findPredecessor(ctx, backup)
+		a.predecessor, err = h.findPredecessor(ctx, backup, founders)
+		if err != nil {
+			return nil, err
+		}
 	}
 	plan, err := a.plan(founders, shards, h.config.Now())
 	if err != nil {

@@ -25,6 +25,18 @@ type Lineage struct {
 	Trial bool `cbor:",omitempty"`
 }
 
+// Purpose is an operator's word on what a restore is for. Without it, the restore finds that out.
+type Purpose string
+
+// The purposes.
+const (
+	Trial       Purpose = "trial"
+	Replacement Purpose = "replacement"
+)
+
+// Valid reports whether the purpose is one of those, or empty.
+func (p Purpose) Valid() bool { return p == "" || p == Trial || p == Replacement }
+
 // UnknownOrigin is that of a backup from before release 4.0.0, which names no cluster.
 //
 // Its cluster may have been upgraded since, and have put its id into tokens, so this origin stands for any that is that old.

@@ -8,12 +8,13 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/cluster/membership"
+	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/lib/apierr"
 )
 
 // Founder founds a cluster. restore, if not nil, gives a backup and the erasures that it may lack.
 type Founder interface {
-	Found(ctx context.Context, restore func() (backup io.Reader, erasures []byte, err error)) (membership.Predecessor, error)
+	Found(ctx context.Context, as placement.Purpose, restore func() (backup io.Reader, erasures []byte, err error)) (membership.Predecessor, error)
 }
 
 // Waiting returns the handler of a process that has no cluster to serve yet. It refuses all but /livez and, with a founder, init.
@@ -42,6 +43,10 @@ func refuseInit(http.ResponseWriter, *call) error {
 }
 
 func found(w http.ResponseWriter, c *call, founder Founder) error {
+	as := placement.Purpose(c.URL.Query().Get("as"))
+	if !as.Valid() {
+		return apierr.New(apierr.Invalid, "as must be trial or replacement")
+	}
 	// A restore takes as long as its backup is large.
 	control := http.NewResponseController(w)
 	_ = control.SetReadDeadline(time.Time{})
@@ -55,7 +60,7 @@ func found(w http.ResponseWriter, c *call, founder Founder) error {
 		c.subject.Detail = "restore"
 		restore = func() (io.Reader, []byte, error) { return readRestore(form, control) }
 	}
-	predecessor, err := founder.Found(c.Context(), restore)
+	predecessor, err := founder.Found(c.Context(), as, restore)
 	if err != nil {
 		return err
 	}
@@ -63,7 +68,8 @@ func found(w http.ResponseWriter, c *call, founder Founder) error {
 		Done         bool     `json:"done"`
 		StillRunning []string `json:"still_running,omitempty"`
 		Trial        bool     `json:"trial,omitzero"`
-	}{true, predecessor.RunningAt, predecessor.Serves})
+		Unsought     bool     `json:"unsought,omitzero"`
+	}{true, predecessor.RunningAt, predecessor.Serves, predecessor.Unsought})
 }
 
 var errRestoreForm = apierr.New(apierr.Invalid, `the body must be empty, or else multipart/form-data with the parts "erasures" and "backup", in that order`)

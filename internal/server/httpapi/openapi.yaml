@@ -845,6 +845,8 @@ paths:
       operationId: init
       summary: Found a cluster of this node and its peers. It is 409 if one of them is not empty, and 503 if one does not answer
       security: [{operatorKey: []}]
+      parameters:
+        - {name: as, in: query, description: "What a restore is for. Without it, one that cannot tell whether the backup's cluster still runs gets 400.", schema: {type: string, enum: [trial, replacement]}}
       requestBody:
         description: Only for a restore. The parts must come in this order.
         content:
@@ -865,7 +867,8 @@ paths:
                 properties:
                   done: {type: boolean}
                   still_running: {type: array, items: {type: string}, description: The peer addresses at which the backup's cluster still answers.}
-                  trial: {type: boolean, description: "Those are most of its nodes. So this cluster is a trial, and refuses that one's tokens."}
+                  trial: {type: boolean, description: "That cluster goes on. So this one is a trial, and refuses its tokens."}
+                  unsought: {type: boolean, description: "Nothing named that cluster's nodes, so this one replaces it without having looked for it."}
         default: {$ref: "#/components/responses/Error"}
   /v1/backup:
     get:

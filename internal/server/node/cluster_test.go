@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/ingest"
 	"example.com/freezeframe/internal/ingest/ingesttest"
@@ -40,6 +41,7 @@ type cluster struct {
 	nodes   []*node.Node
 	// auditLogs are the paths of the nodes' audit logs.
 	auditLogs []string
+	restoreAs placement.Purpose
 }
 
 func must[T any](value T, err error) T {
@@ -109,7 +111,7 @@ func (c *cluster) found(backup string, erasures []byte) error {
 	defer func() { c.configs[0].Founder = nil }()
 	return c.upWith(func(ctx context.Context) error {
 		for {
-			_, err := founder.Found(ctx, from)
+			_, err := founder.Found(ctx, c.restoreAs, from)
 			if !apierr.Is(err, apierr.Unavailable) || !sleep.For(ctx, 10*time.Millisecond) {
 				return err
 			}

@@ -297,7 +297,7 @@ func TestARestoreThatIsCutShortServesNothingUntilItHasEnded(t *testing.T) {
 	c.configs[0].Founder = founder
 	err := c.upWith(func(ctx context.Context) error {
 		for {
-			_, err := founder.Found(ctx, func() (io.Reader, []byte, error) { return bytes.NewReader(content), owed.Encode(), nil })
+			_, err := founder.Found(ctx, "", func() (io.Reader, []byte, error) { return bytes.NewReader(content), owed.Encode(), nil })
 			if !apierr.Is(err, apierr.Unavailable) || !sleep.For(ctx, 10*time.Millisecond) {
 				return cmp.Or(err, errStop)
 			}

@@ -24,7 +24,7 @@ type Founder struct {
 func NewFounder(dir string) *Founder { return &Founder{dir: dir} }
 
 // Found is membership.Founder's. restore, if not nil, gives the bytes of a backup, and the erasures that it may lack.
-func (f *Founder) Found(ctx context.Context, restore func() (backup io.Reader, erasures []byte, err error)) (membership.Predecessor, error) {
+func (f *Founder) Found(ctx context.Context, as placement.Purpose, restore func() (backup io.Reader, erasures []byte, err error)) (membership.Predecessor, error) {
 	if restore == nil {
 		return f.cluster.Found(ctx, nil)
 	}
@@ -51,6 +51,7 @@ func (f *Founder) Found(ctx context.Context, restore func() (backup io.Reader, e
 		if err != nil {
 			return nil, apierr.New(apierr.Invalid, "the backup cannot be restored: %v", err)
 		}
+		from.As = as
 		return from, nil
 	})
 }
@@ -68,9 +69,13 @@ func describeBackup(file io.ReaderAt, size int64, erasures []byte) (*membership.
 	if err != nil {
 		return nil, fmt.Errorf("its erasures are damaged: %w", err)
 	}
+	if len(logged) == 0 {
+		logged = from.Members
+	}
 	refers, err := from.RefersToArchive()
 	return &membership.Backup{
-		Source: placement.Source(from.Source()), Origin: from.Origin, Members: slices.Concat(from.Members, logged),
+		Source: placement.Source(from.Source()), Origin: from.Origin,
+		Members: slices.Compact(slices.Sorted(slices.Values(logged))), FormerMembers: from.Members,
 		Shards: from.Shards, FoundingShards: from.FoundingShards, Snapshot: from.Snapshot,
 		Needs: membership.Needs{Archive: refers, Edges: from.Edges}, Erasures: erasures,
 	}, err

@@ -45,7 +45,7 @@ const (
 	streamsWithin = 10 * time.Second
 )
 
-// Config describes a node. An edge uses only Peers, Secrets, LaneSize, Now and Dial. Zero values take the defaults.
+// Config describes a node. An edge uses only Peers, Secrets, ServeTrial, LaneSize, Now and Dial. Zero values take the defaults.
 type Config struct {
 	Dir string
 	// Address is the peer address by which others reach the node, and Listen the one that it binds, if that differs.
@@ -55,6 +55,8 @@ type Config struct {
 	// Secrets are the cluster secrets. The first is presented, and all are accepted.
 	Secrets []string
 	Zone    string
+	// ServeTrial lets an edge serve a trial restore.
+	ServeTrial bool
 	// Founder, if set, can found a cluster while Start waits for one. Shards is read only then.
 	Founder *Founder
 	Shards  int
@@ -120,7 +122,7 @@ func Connect(ctx context.Context, config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{Peers: peers, Route: dispatch.New(dispatch.Config{Peers: peers, Seeds: config.Peers, Now: config.Now}), stop: func() {}}
+	n := &Node{Peers: peers, Route: dispatch.New(dispatch.Config{Peers: peers, Seeds: config.Peers, ServeTrial: config.ServeTrial, Now: config.Now}), stop: func() {}}
 	n.Router, n.closers = fanout.New(n.Route, peers, config.LaneSize, config.Now), []io.Closer{peers, n.Route}
 	n.Eraser = n.newEraser(&config)
 	if err := n.Route.Wait(ctx); err != nil {

@@ -60,13 +60,17 @@ func TestAnEdgeNeverServesATrialOnAFormerNodesMachine(t *testing.T) {
 		}
 	}
 	c.down()
+	c.expectEdgeToRefuseTrial(config)
+}
+
+func (c *cluster) expectEdgeToRefuseTrial(config node.Config) {
 	c.eventually("the edge says why it waits", func() bool {
 		brief, cancel := context.WithTimeout(c.ctx, time.Second)
 		defer cancel()
 		edge, err := node.Connect(brief, config)
 		if err == nil {
-			check(t, edge.Close())
-			t.Fatal("while its cluster is down, the edge serves the trial")
+			check(c.t, edge.Close())
+			c.t.Fatal("an edge that hears only the trial serves it")
 		}
 		return strings.Contains(fmt.Sprint(err), "only a trial restore answers")
 	})

@@ -1,0 +1,83 @@
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.com/freezeframe/internal/cluster/placement"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/server/auth"
+	"example.com/freezeframe/internal/server/node"
+)
+
+// takesTokensOf reports whether c would take another cluster's tokens if they had the same keys.
+func (c *cluster) takesTokensOf(other *placement.Map) bool {
+	now := time.Now()
+	file := auth.NewFile(now)
+	keysOf := func(m *placement.Map) *auth.Keys {
+		keys := auth.NewKeys(file)
+		keys.Origin, keys.Trial = m.Origin(), m.Lineage.Trial
+		return keys
+	}
+	own, _ := c.nodes[0].Route.Map()
+	_, _, err := keysOf(own).Session(keysOf(other).Token(command.Address{}, "u-1", now), now)
+	return err == nil
+}
+
+// restoreGives tries a restore on a new node. It returns whether that takes the old cluster's tokens, or the refusal.
+func restoreGives(t *testing.T, old *placement.Map, backup string, as placement.Purpose, config node.Config) string {
+	c := plan(t, 1, config)
+	defer c.down()
+	c.restoreAs = as
+	if config.Secrets != nil {
+		c.configs[0].Secrets = config.Secrets
+	}
+	if err := c.found(backup, nil); err != nil {
+		return err.Error()
+	}
+	return fmt.Sprint("takes tokens: ", c.takesTokensOf(old))
+}
+
+func TestARehearsalThatCannotReachItsClusterRefusesThatClustersTokens(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, node.Config{})
+	old, _ := c.nodes[0].Route.Map()
+	backup := c.backupFile()
+	cutOff := node.Config{Dial: func(ctx context.Context, to string) (net.Conn, error) {
+		if slices.Contains(c.configs[0].Peers, to) {
+			return nil, syscall.EHOSTUNREACH
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", to)
+	}}
+	expect := func(what, backup string, as placement.Purpose, config node.Config, want string) {
+		t.Helper()
+		if got := restoreGives(t, old, backup, as, config); !strings.Contains(got, want) {
+			t.Errorf("%s: got %q, want %q", what, got, want)
+		}
+	}
+	expect("a rehearsal that is cut off", backup, "", cutOff, "restore with --as trial")
+	expect("the same, as it was told", backup, placement.Trial, cutOff, "takes tokens: false")
+	expect("one of an earlier release's backup", nameless(t, backup), placement.Trial, node.Config{}, "takes tokens: false")
+	expect("one with another cluster key", backup, "", node.Config{Secrets: []string{"another secret for tests"}}, "takes tokens: false")
+	expect("a replacement of a cluster that runs", backup, placement.Replacement, node.Config{}, "still runs")
+	c.down()
+	// This is the first one's twin: the new node sees the same of a cluster whose machine is gone.
+	expect("a replacement on a new machine", backup, "", cutOff, "with --as replacement")
+	expect("the same, as it was told", backup, placement.Replacement, cutOff, "takes tokens: true")
+	expect("a replacement of a cluster that has stopped", backup, "", node.Config{}, "takes tokens: true")
+}
+
+func TestAnEdgeWhosePeersAreAllATrialsServesItOnlyIfItWasStartedForOne(t *testing.T) {
+	t.Parallel()
+	trial := restore(t, start(t, 1, node.Config{}).backupFile(), nil, 1, node.Config{})
+	config := node.Config{Peers: trial.configs[0].Peers, Secrets: trial.configs[0].Secrets}
+	trial.expectEdgeToRefuseTrial(config)
+	config.ServeTrial = true
+	check(t, must(node.Connect(trial.ctx, config)).Close())
+}
