@@ -3,13 +3,17 @@ package fanout
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/cluster/shard/eraser"
 )
 
-const identifyMethod = "identify.v1"
+const (
+	identifyMethod       = "identify.v1"
+	erasedSessionsMethod = "erased-sessions.v1"
+)
 
 // Identify finds the ids of an erasure of which only their hashes were kept. It leaves out one that no shard has,
 // and a room that was made after the erasure's time, which left no tombstone.
@@ -44,17 +48,39 @@ func (r *Router) BarHashed(ctx context.Context, hashes eraser.Hashes, at int64) 
 	return err
 }
 
-// ErasedSessions returns those of a participant's sessions in a room that an erasure has met.
+// ErasedSessions returns the sessions in a room that an erasure has met: those of a participant, or else all.
 func (r *Router) ErasedSessions(ctx context.Context, room, participant string) ([]command.ErasedSession, error) {
-	standing, err := r.newErasure(room, participant, 0).look(ctx)
-	return standing.Buried, err
+	home, err := r.locate(ctx, room)
+	if err != nil {
+		return nil, err
+	}
+	noteProgress(ctx)
+	return readShard[[]command.ErasedSession](ctx, r, home, erasedSessionsMethod, eraser.StandingQuestion{Room: room, Participant: participant})
+}
+
+func (replicas Replicas) erasedSessions(ctx context.Context, request *shardRequest[eraser.StandingQuestion]) ([]command.ErasedSession, error) {
+	replica, err := replicas(ctx, request.Shard, request.After)
+	if err != nil {
+		return nil, err
+	}
+	return replica.ErasedSessions(ctx, &request.Question)
 }
 
 // BuryAgain gives every shard of a restored cluster what ErasedSessions had returned after an erasure.
 func (r *Router) BuryAgain(ctx context.Context, sessions []command.ErasedSession, at int64) error {
-	return forEachShard(r.cluster.Shards(), func(shard uint32) error {
-		return done(r.propose(ctx, shard, command.KindErasePerson, &command.ErasePerson{Sessions: sessions, At: at}))
-	})
+	return forEachShard(r.cluster.Shards(), func(shard uint32) error { return r.buryHomeless(ctx, shard, sessions, at) })
+}
+
+// buriedAtOnce keeps a command under 1 MB.
+const buriedAtOnce = 10_000
+
+func (r *Router) buryHomeless(ctx context.Context, shard uint32, sessions []command.ErasedSession, at int64) error {
+	for some := range slices.Chunk(sessions, buriedAtOnce) {
+		if err := done(r.propose(ctx, shard, command.KindErasePerson, &command.ErasePerson{Sessions: some, At: at})); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // EraseQuotesAgain removes such notes in one room.

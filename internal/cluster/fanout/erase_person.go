@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/cluster/shard/eraser"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
 )
@@ -14,10 +15,17 @@ const (
 	staysAtOnce = 10_000
 )
 
-// InheritErasures tells a shard that was added which people's names had been erased before it ran.
+// InheritErasures tells a shard that was added of the erasures from before it ran that every shard must know.
 func (r *Router) InheritErasures(ctx context.Context, added uint32) error {
 	people, err := readShard[map[string]int64](ctx, r, 0, erasedPeopleMethod, added)
 	if err != nil {
+		return err
+	}
+	sessions, err := readShard[[]command.ErasedSession](ctx, r, 0, erasedSessionsMethod, eraser.StandingQuestion{})
+	if err != nil {
+		return err
+	}
+	if err := r.buryHomeless(ctx, added, sessions, r.cluster.TrustedNow()); err != nil {
 		return err
 	}
 	return done(r.propose(ctx, added, command.KindErasePerson, &command.ErasePerson{Inherited: people, Complete: true}))

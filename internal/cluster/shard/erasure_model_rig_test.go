@@ -119,7 +119,7 @@ func (r erasingRig) erasePerson(participant string, now, repeats int64) (at int6
 		joined[stay.Room] = max(joined[stay.Room], stay.Member.From)
 	}
 	for _, room := range slices.Sorted(maps.Keys(joined)) {
-		part := madeErasure{room, participant, r.eraseIn(room, participant, now, repeats)}
+		part := madeErasure{room: room, participant: participant, at: r.eraseIn(room, participant, now, repeats)}
 		if joined[room] > at {
 			parts = append(parts, part)
 		}
@@ -156,6 +156,7 @@ func (r erasingRig) addShard() {
 	tell()
 	r.pass(1)
 	if added.ShardsForRooms() < settings.Shards {
+		r.buryAgain(must(r.shards[0].ErasedSessions(context.Background(), &eraser.StandingQuestion{})), r.now)
 		added.do(command.KindErasePerson, &command.ErasePerson{Inherited: must(r.shards[0].ErasedPeople(added.id)), Complete: true})
 	}
 	settings.RoomShards = added.ShardsForRooms()
@@ -182,6 +183,14 @@ func (r erasingRig) restore(logs [][][]byte) {
 		}
 	}
 	r.pass(1)
+}
+
+func (r erasingRig) buryAgain(sessions []command.ErasedSession, at int64) {
+	for _, s := range r.shards {
+		if len(sessions) > 0 {
+			s.do(command.KindErasePerson, &command.ErasePerson{Sessions: sessions, At: at})
+		}
+	}
 }
 
 // repeat makes an erasure again. One that is known by its hashes needs the shards to have its ids.

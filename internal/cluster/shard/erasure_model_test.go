@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/cluster/shard/eraser"
 	"example.com/freezeframe/internal/lane/watermark"
 	"example.com/freezeframe/report"
 )
@@ -33,10 +34,14 @@ type sentSession struct {
 	report.Session
 	// acknowledged says that the backend may send it again. kept says that the cluster must have it.
 	acknowledged, kept bool
-	// ahead says that it was registered before its joined_at, and lost that the cluster was restored from an older backup.
+	// ahead says that it was registered before its joined_at, and lost that a restore has forgotten it before any erasure met it.
 	ahead, lost bool
+	// closed says that the backend has given it a left_at.
+	closed bool
 	// gone and nameless say that its room, or its name, has been erased since.
 	gone, nameless bool
+	// met says that the cluster had it at such an erasure.
+	met bool
 	// superseded says that the next meeting has taken its id.
 	superseded bool
 }
@@ -44,6 +49,7 @@ type sentSession struct {
 type madeErasure struct {
 	room, participant string
 	at                int64
+	sessions          []command.ErasedSession
 }
 
 // erasureModel knows only the order in which things began and ended, and no clock.
@@ -141,6 +147,7 @@ func (m *erasureModel) sendAgain() {
 		if s.lost && again.JoinedAt == 0 && again.LeftAt == 0 {
 			continue // nothing that the restored cluster has can tell this from a new session
 		}
+		s.closed = s.closed || again.LeftAt != 0
 		if again.LeftAt == 0 {
 			renewed = append(renewed, s)
 		}
@@ -186,14 +193,20 @@ func (m *erasureModel) eraseOf(room, participant string) {
 	if e.at == 0 {
 		return
 	}
+	for _, room := range erasureRooms {
+		if cmp.Or(e.room, room) == room {
+			e.sessions = append(e.sessions, must(m.home(room).ErasedSessions(m.t.Context(), &eraser.StandingQuestion{Room: room, Participant: e.participant}))...)
+		}
+	}
 	m.owed = append(m.owed, e)
 	for _, s := range m.sessions {
 		switch {
 		case cmp.Or(e.room, s.room) != s.room:
 		case e.participant == "":
-			s.gone, s.kept = true, false
+			s.nameless = s.nameless || s.kept && !s.closed
+			s.gone, s.kept, s.met = true, false, s.met || s.kept
 		case e.participant == s.Participant:
-			s.nameless = true
+			s.nameless, s.met = true, s.met || s.kept
 		}
 	}
 }
@@ -237,12 +250,13 @@ func (m *erasureModel) restoreBackup() {
 	m.tell("restore", byHashes)
 	m.restore(m.backup)
 	for _, e := range m.owed {
+		m.buryAgain(e.sessions, e.at)
 		m.repeat(e.room, e.participant, e.at, byHashes)
 	}
 	m.delayed = nil
 	for _, s := range m.sessions[m.backedUp:] {
-		s.lost, s.kept = true, false
-		s.acknowledged = s.acknowledged && !s.ahead
+		s.lost, s.kept = !s.met, false
+		s.acknowledged = s.acknowledged && (s.met || !s.ahead)
 	}
 }
 

@@ -45,6 +45,26 @@ func (s *Shard) Standing(q *eraser.StandingQuestion) (found eraser.Standing, err
 	return found, err
 }
 
+// ErasedSessions returns the sessions that an erasure has met in a room whose home is this shard, or in an earlier one of its id.
+// Without a room, it returns those that a restore has left on every shard.
+func (s *Shard) ErasedSessions(ctx context.Context, q *eraser.StandingQuestion) (met []command.ErasedSession, err error) {
+	search := func(prefix string, visit func(string, []byte) bool) error {
+		return s.table.Search(ctx, prefix, prefix, visit)
+	}
+	err = s.read(func() (err error) {
+		switch {
+		case q.Room == "":
+			met, err = s.tombstones().Homeless(search)
+		case q.Participant == "":
+			met, err = s.tombstones().SessionsIn(q.Room, search)
+		default:
+			met, err = s.tombstones().SessionsOf(q.Room, q.Participant)
+		}
+		return err
+	})
+	return met, err
+}
+
 func (s *Shard) hasErasedName(home *held, participant string) (bool, error) {
 	// The tombstone is read first, as an erasure leaves it after it has marked the head.
 	at, err := s.tombstones().NameErasedAt(eraser.PlaceOf(home.head.Name, nil), participant)

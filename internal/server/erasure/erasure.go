@@ -78,7 +78,7 @@ type Erasure struct {
 	Hashes eraser.Hashes
 	// The ids are empty if it found nothing, as one of them may then be a mistyped name. The list never has them.
 	Room, Participant string
-	// Sessions are those whose name it took. A backup may lack them, and their next registration need not show their age.
+	// Sessions are those that it took, or whose name it took. A backup may lack them, and their next registration need not show their age.
 	Sessions []command.ErasedSession
 }
 
@@ -144,13 +144,13 @@ func (e *Eraser) eraseInRoom(ctx context.Context, r Request, met *sessions) (at 
 	switch {
 	case r.Participant != "":
 		err = e.Rooms.EraseName(ctx, r.Room, r.Participant)
-		if err == nil {
-			err = met.addFrom(ctx, e.Rooms, r.Room, r.Participant)
-		}
 	case r.Since != 0:
 		at, err = e.Rooms.EraseRoomSince(ctx, r.Room, r.Since)
 	default:
 		err = e.Rooms.EraseRoom(ctx, r.Room)
+	}
+	if err == nil {
+		err = met.addFrom(ctx, e.Rooms, r.Room, r.Participant)
 	}
 	if errors.Is(err, context.Canceled) {
 		err = apierr.New(apierr.Unavailable, "a shard did not take its part of the erasure in time; try again")

@@ -80,6 +80,7 @@ func ReadLogs(logs []string, from *backup.Manifest) (*Owed, error) {
 	owed.Doubt = line.checkUnforked(numbered, from)
 	slices.SortStableFunc(numbered, func(a, b audit.Entry) int { return cmp.Compare(a.Erasure, b.Erasure) })
 	owed.Erasures = distinct(slices.Concat(numbered, unnumberedSince(since, requests)))
+	abridge(owed.Erasures, owedSessions)
 	if old {
 		owed.UndoneBefore = from.Taken.UnixMilli()
 	}

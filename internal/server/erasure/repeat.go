@@ -25,9 +25,8 @@ const (
 	repeatsAtOnce = 16
 	// repeatWithin bounds one try. The longest is a name's in some thousand rooms.
 	repeatWithin = time.Minute
-	// listedAtOnce keeps a command of the list, and buriedAtOnce one of sessions, under 1 MB.
+	// listedAtOnce keeps a command of the list under 1 MB.
 	listedAtOnce = 200
-	buriedAtOnce = 10_000
 )
 
 // Encode returns the form in which a founding cluster is given what it owes. It is nil if that is nothing.
@@ -115,10 +114,8 @@ func insist(ctx context.Context, step func(context.Context) error) error {
 }
 
 func (e *Eraser) repeat(ctx context.Context, x Erasure, undoneBefore int64) error {
-	for some := range slices.Chunk(x.Sessions, buriedAtOnce) {
-		if err := e.Rooms.BuryAgain(ctx, some, x.At); err != nil {
-			return err
-		}
+	if err := e.Rooms.BuryAgain(ctx, x.Sessions, x.At); err != nil {
+		return err
 	}
 	inRoom, ofName := x.Hashes.Room != eraser.Hash{}, x.Hashes.Participant != eraser.Hash{}
 	if !x.HasIDs() {

@@ -10,7 +10,7 @@ import (
 	"example.com/freezeframe/report"
 )
 
-// The backend renews its tokens, or loads the room again. Only the erased name must stay out.
+// The backend loads the room again, with a session that had ended. Only the erased name must stay out.
 func TestAnErasedNameOutlastsTheErasureOfItsRoom(t *testing.T) {
 	t.Parallel()
 	for _, laneSize := range []int{1, 8} {
@@ -29,7 +29,9 @@ func TestAnErasedNameOutlastsTheErasureOfItsRoom(t *testing.T) {
 			room := fmt.Sprint("room-", i)
 			sessions := []report.Session{{ID: "b", Participant: "u-2", Name: "Ben Okri", JoinedAt: one.joinedAt}, annaIn("a")}
 			sessions[1].JoinedAt = one.joinedAt
-			must(router.Register(c.ctx, room, sessions))
+			ended := sessions[0]
+			ended.LeftAt = time.Now().Add(2 * time.Hour).UnixMilli()
+			must(router.Register(c.ctx, room, []report.Session{ended, sessions[1]}))
 			for _, participant := range one.erasures {
 				if participant != "" {
 					check(t, c.erase(room, participant, 0))
@@ -37,6 +39,7 @@ func TestAnErasedNameOutlastsTheErasureOfItsRoom(t *testing.T) {
 					check(t, router.EraseRoom(c.ctx, room))
 					if len(one.erasures) > 2 { // so that the next erasure has a room to remove
 						must(router.Register(c.ctx, room, sessions[:1]))
+						must(router.Register(c.ctx, room, []report.Session{ended}))
 					}
 				}
 			}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/lib/apierr"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/server/erasure"
 	"example.com/freezeframe/internal/server/node"
 	"example.com/freezeframe/report"
@@ -172,32 +171,55 @@ func TestARestoreKnowsTheErasedSessionsThatItsBackupLacks(t *testing.T) {
 	}
 }
 
-func TestARestoreKnowsTheSessionsThatWereRegisteredAheadInAnErasedRoom(t *testing.T) {
+func TestARestoreKnowsTheSessionsOfAnErasedRoomThatItsBackupLacks(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expect(t, "Anna Kowalska") {
-		return
-	}
-	anna := annaIn("a")
-	anna.JoinedAt = time.Now().Add(time.Hour).UnixMilli()
-	source := start(t, 1, node.Config{})
+	config := node.Config{LaneSize: 400}
+	source := start(t, 1, config)
 	backup := source.backupFile()
-	source.send("weekly", anna)
-	check(t, source.eraseAsOperator("weekly", ""))
+	open, ahead, ended := annaIn("open"), annaIn("ahead"), report.Session{ID: "ended", Participant: "u-2", Name: "Ewa Kowalska"}
+	ahead.JoinedAt = time.Now().Add(time.Hour).UnixMilli()
+	// The large room has more sessions than the logs list one by one.
+	rooms := map[string]int{"small": 1, "large": 1100}
+	for room, others := range rooms {
+		sessions := []report.Session{open, ahead, ended}
+		sessions[2].LeftAt = ahead.JoinedAt
+		for i := range others {
+			sessions = append(sessions, report.Session{ID: fmt.Sprint("s", i), Participant: fmt.Sprint("p", i)})
+		}
+		source.send(room, sessions...)
+		check(t, source.eraseAsOperator(room, ""))
+	}
+	source.eraseAndLog("", ended.Participant)
 	source.down()
-	c := source.restored(backup, node.Config{})
-	anna.LeftAt = anna.JoinedAt + 1000
-	c.send("weekly", anna)
-	c.expectWithout("weekly", "Kowalska")
+	if size := must(os.Stat(source.auditLogs[0])).Size(); size > 20_000 {
+		t.Errorf("the audit log has %d bytes", size)
+	}
+
+	c := source.restored(backup, config)
+	ahead.LeftAt = ahead.JoinedAt + 1000
+	for room := range rooms {
+		c.send(room, open, ahead, ended, report.Session{ID: "next", Participant: "u-1", Name: "Anna Anew", JoinedAt: ahead.LeftAt})
+		c.send(room, report.Session{ID: "undated", Participant: "u-3", Name: "Grace Next"})
+		text := c.text(room)
+		if strings.Contains(text, "Kowalska") || !strings.Contains(text, "Anew") || !strings.Contains(text, `"undated"`) || room == "small" && !strings.Contains(text, "Grace") {
+			t.Errorf("the %s room has %s", room, text)
+		}
+	}
 }
 
-func TestARenewalDoesNotLoadAnErasedRoomAgain(t *testing.T) {
-	t.Parallel()
-	if knownbug.Expect(t, "Anna Kowalska") {
-		return
-	}
-	c := start(t, 1, node.Config{})
-	c.send("weekly", annaIn("a"))
-	check(t, c.eraseAsOperator("weekly", ""))
-	c.send("weekly", annaIn("a"))
-	c.expectWithout("weekly", "Kowalska")
+func TestARenewalBringsBackNoNameOfAnErasedRoom(t *testing.T) {
+	withEachLayout(t, func(t *testing.T, c *cluster) {
+		for room, joinedAt := range map[string]int64{"undated": 0, "dated": time.Now().Add(-time.Minute).UnixMilli(), "ahead": time.Now().Add(time.Hour).UnixMilli()} {
+			anna, ended := annaIn("a"), firstToJoin
+			anna.JoinedAt, ended.JoinedAt, ended.LeftAt = joinedAt, time.Now().Add(-time.Minute).UnixMilli(), time.Now().UnixMilli()
+			c.send(room, ended, anna)
+			check(t, c.eraseAsOperator(room, ""))
+			ended.LeftAt = 0
+			c.send(room, ended, anna, report.Session{ID: "rejoined", Participant: anna.Participant, Name: "Anna Anew"})
+			// A session that had ended needs no token, so it is being loaded again.
+			if text := c.text(room); strings.Contains(text, "Kowalska") || !strings.Contains(text, ended.Name) || !strings.Contains(text, "Anew") {
+				t.Errorf("the room %s has %s", room, text)
+			}
+		}
+	})
 }

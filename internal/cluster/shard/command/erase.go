@@ -1,6 +1,10 @@
 package command
 
-import "math"
+import (
+	"math"
+
+	"example.com/freezeframe/internal/lib/cborenc"
+)
 
 // Basis is what the proposer of a command knew of a room. If that no longer holds, the command does nothing and its Result is Outdated.
 type Basis struct {
@@ -51,6 +55,14 @@ type ErasedSession struct {
 	Hash []byte
 	// Since is a time by which it existed, so that every erasure from then on concerns it.
 	Since, JoinedAt int64
+	// Open says that it had not ended, so that its backend may yet renew its token.
+	Open bool
+}
+
+// UnmarshalCBOR also reads one that was stored before it had Open.
+func (e *ErasedSession) UnmarshalCBOR(stored []byte) error {
+	type plain ErasedSession
+	return cborenc.UnmarshalGrown(stored, 4, (*plain)(e))
 }
 
 // OfName reports whether the command leaves the lane, and takes a name out of it.

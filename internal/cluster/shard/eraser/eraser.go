@@ -130,8 +130,11 @@ func (e Eraser) Bury(sessions []command.ErasedSession, at int64) error {
 
 // describe names the session in a slot, which an erasure has met. It runs under the lock of a lane that is whole.
 func (l *Lane) describe(room string, slot uint32, at int64) command.ErasedSession {
+	session := l.Sessions.Roster().Session(slot)
 	// A registration that has the very time of an erasure came after it.
-	return tombstone.Describe(room, new(l.Sessions.Roster().Session(slot)), min(l.Sessions.Registered(slot)+1, at))
+	met := tombstone.Describe(room, &session, min(l.Sessions.Registered(slot)+1, at))
+	met.Open = session.LeftAt == 0 && !l.Sessions.Ledger(slot).Ending().Said
+	return met
 }
 
 func (l *Lane) describeAll(room string, at int64) (all []command.ErasedSession) {

@@ -76,7 +76,7 @@ func (e Eraser) removeQuotes(home *Lane) error {
 func (e Eraser) ErasePerson(c *command.ErasePerson) (command.Result, error) {
 	if len(c.Sessions) > 0 {
 		e.Buried(len(c.Sessions))
-		return command.Result{}, e.Tombstones.BuryHomeless(c.Sessions, c.At)
+		return command.Result{}, e.Tombstones.BuryHomeless(c.Sessions, max(c.At, e.Tombstones.Now))
 	}
 	if c.Inherited != nil || c.Complete {
 		var err error

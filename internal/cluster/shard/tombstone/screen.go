@@ -95,6 +95,13 @@ func (s Set) judge(r *Registration, known *erasures, session *report.Session) (f
 	if err != nil {
 		return f, err
 	}
+	renews, err := s.renewsErased(r, known, session, f.nameErasedAt != 0)
+	if err != nil {
+		return f, err
+	}
+	if renews {
+		f.erasedAt = cmp.Or(f.erasedAt, known.room)
+	}
 	older, err := s.existedBy(r, session, f.nameErasedAt)
 	if older || r.Proposed < f.nameErasedAt || s.renews(r.Older, session) {
 		f.erasedAt = min(cmp.Or(f.erasedAt, f.nameErasedAt), f.nameErasedAt)
@@ -125,6 +132,22 @@ func (s Set) closesErased(r *Registration, known *erasures, session *report.Sess
 	}
 	loaded, err := r.Lane.Has(session)
 	return at, !loaded, err
+}
+
+// renewsErased reports whether a session had not ended when its room was erased.
+func (s Set) renewsErased(r *Registration, known *erasures, session *report.Session, nameErased bool) (bool, error) {
+	if known.room == 0 || s.ByTimeAlone {
+		return false, nil
+	}
+	ahead := session.JoinedAt
+	if joinedBy(session, known.room) {
+		ahead = 0
+	}
+	t, found, err := s.session(sessionKey(sessionHash(r.Room, session), ahead))
+	if found && t.Open || err != nil {
+		return true, err
+	}
+	return s.mayBeOfCrowd(r.Room, session, nameErased)
 }
 
 // existedBy reports whether a session is older than an erasure, by what it says of itself or by its tombstone.

@@ -4,7 +4,8 @@
 // what has been erased meanwhile. A registration can also reach a log long after its caller was told that it failed.
 // So an erasure leaves a tombstone, which is a hash of the ids and a time, and Screen holds each session against them.
 // There is one rule. A session that existed by the time of an erasure loses its name if that was erased, and is void
-// if its room was erased and it gives a left_at. All else is new data.
+// if its room was erased and it gives a left_at. Without one, it is stored again, but has its name only if it had ended
+// by then: that is a past room which is loaded anew, while any other is having its token renewed. All else is new data.
 //
 // Most sessions show their age by their joined_at. One that gives none, or was registered ahead, does not. So each
 // session that an erasure meets gets a tombstone of its own, at the room's home, which says since when it has existed.
@@ -34,6 +35,8 @@ const (
 	namePrefix = "N"
 	// sessionPrefix holds a session.
 	sessionPrefix = "S"
+	// crowdPrefix holds a crowd.
+	crowdPrefix = "Z"
 	// everywherePrefix holds the time of an erasure that every shard keeps, as no one home is known for it.
 	// It is of a participant's name in every room, or else InRoom.
 	everywherePrefix = "Y"
@@ -150,7 +153,8 @@ func Expired(scan Scan, horizon int64) ([]string, error) {
 	lanes, lanesErr := ExpiredUnder(scan, lanePrefix, horizon, func(t Lane) int64 { return t.At })
 	names, namesErr := ExpiredUnder(scan, namePrefix, horizon, asIs)
 	sessions, sessionsErr := ExpiredUnder(scan, sessionPrefix, horizon, func(t session) int64 { return t.At })
-	return slices.Concat(rooms, people, lanes, names, sessions), errors.Join(roomsErr, peopleErr, lanesErr, namesErr, sessionsErr)
+	crowds, crowdsErr := ExpiredUnder(scan, crowdPrefix, horizon, func(t crowd) int64 { return t.At })
+	return slices.Concat(rooms, people, lanes, names, sessions, crowds), errors.Join(roomsErr, peopleErr, lanesErr, namesErr, sessionsErr, crowdsErr)
 }
 
 // ExpiredUnder is Expired for any dated values under a prefix.
