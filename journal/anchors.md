@@ -22,7 +22,7 @@ After 60 s, A has nearly always restarted, and would wait for C anyway. A shorte
 What stays unknown: a crash within those 60 s, and both survivors going down together, as in a power cut. Anchors on disk would cover the second, and would be rolled back with it.
 There the shards refuse, and `status`, `/readyz` and the alert give the command.
 
-A `vouch` overrules an anchor. If B is vouched for while C is cut off, and is later rolled back while A is dead and before C [has heard of it](bugs/stale-anchor.md), C's old anchor lets it through.
+A `vouch` overrules an anchor, of which a peer that is cut off cannot hear. So [a hold lapses, and the vouch outwaits it](bugs/stale-anchor.md).
 
 ## A mistaken vouch
 

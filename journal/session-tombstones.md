@@ -35,9 +35,9 @@ The cap, the hour and the hashes in the head are no longer written. `tombstone/o
 
 Its seed 359 found that a slow clock could date a person's erasure before a session that a restore had lost. That erasure is now dated no earlier than any shard's time.
 
-## What is open
+## What was added
 
-A restore [knows the sessions whose name was erased](bugs/restore-forgets-erased-sessions.md), but not those of an erased room, which can be millions.
+A tombstone also says whether its session had ended, which [tells a renewal from a past room](bugs/renewal-reloads-erased-room.md). The audit logs carry tombstones [across a restore](bugs/restore-forgets-erased-sessions.md).
 
 ## The cost
 

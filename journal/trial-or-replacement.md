@@ -27,9 +27,8 @@ Edges and empty nodes choose their cluster by one function, `placement.Sightings
 - A trial cannot be given more nodes, or be promoted. An operator who restores first, and stops the old cluster afterwards, must restore again. `init` says so.
 - An edge hears all its peers before it serves. A member that hangs delays its start by half a second, and another address by up to five.
 
-## What is left
+## Where nothing can be seen
 
-- A rehearsal that cannot reach the cluster looks exactly like a replacement on new machines. Processes that see both still refuse or choose rightly, and its logs do not stand for the cluster's once that has run on. But it takes the cluster's tokens, and a restore that is given only its logs repeats its erasures.
-- An edge whose peers are all the trial's is the trial's edge, as nothing else tells them apart. It refuses the running cluster's tokens, but takes registrations.
+Silence was at first taken for a cluster that had stopped, and an edge whose peers were all a trial's for the trial's own. [Neither is guessed now](bugs/unreachable-rehearsal.md): `init` asks for `--as`, and an edge needs `--serve-trial`. Nobody has to remember either, as leaving it out gives a refusal that names it.
 
-`TestARehearsalThatCannotReachItsClusterRefusesThatClustersTokens` shows the first, and is expected to fail.
+A backup from before 4.0.0 [names no node to ask](bugs/trial-of-the-upgrade.md), which is still open.

@@ -368,6 +368,8 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [A restore repeated an erasure that was only rehearsed](rehearsal-erases-real-room.md).
 - [A rehearsal's erasure was still repeated in a real restore](rehearsal-still-erases.md).
 - [After a restore, a renewal brought an erased name back](restore-forgets-erased-sessions.md).
+- [Renewing a token brought back the names of an erased room](renewal-reloads-erased-room.md).
+- [A rehearsal that could not reach its cluster took itself for the replacement](unreachable-rehearsal.md).
 - [A rehearsal of the upgrade acknowledges the running cluster's reports](trial-of-the-upgrade.md).
 - [A trial restore told the real webhook that an incident had ended](trial-posts-webhook.md).
 - [The loss of two disks undid an erasure, also for later restores](vouch-undoes-erasure.md).

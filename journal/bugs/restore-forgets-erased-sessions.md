@@ -12,4 +12,12 @@
 
 **Cost.** About 50 bytes of each node's log for each such session, and one more read for each room of an erasure. After a restore that repeats one, every registration reads three more keys until those tombstones expire.
 
-**What failed, or is left.** An erased room's sessions are not carried, as there can be millions: `TestARestoreKnowsTheSessionsThatWereRegisteredAheadInAnErasedRoom`. So `erase person` after `erase room` finds none to carry either, as an independent test of this fix showed. A shard that is added after the restore does not inherit these tombstones.
+## An erased room's sessions
+
+These were left out at first, as there can be millions. So one that was registered ahead came back, and `erase person` after `erase room` found none to carry.
+
+**Fix.** A tombstone's key now begins with its room, so an erasure lists them. Over 1,000 are summed up in one entry, with their latest `joined_at`. A session that may be one of those is stored without its name. Once the model repeated such sessions too, it showed that a shard which is added after a restore lacked the tombstones, so that inherits them now.
+
+**Tests.** `TestARestoreKnowsTheSessionsOfAnErasedRoomThatItsBackupLacks` and `TestNothingFromBeforeAnErasureIsReadableAfterIt`.
+
+**Cost.** A room's erasure reads its tombstones once more, and takes up to ten entries of the list. After a restore, new sessions without `joined_at` can lose their names in a large room that was erased.

@@ -17,7 +17,7 @@ A holder that slept through the vouch handed the anchor back if the copy had bee
 
 ## A holder that was cut off
 
-This is open, and `TestAPeerThatMissedAVouchLetsNoRolledBackCopyThrough` is expected to fail. A is away, and C holds B's anchor. Take two runs:
+A is away, and C holds B's anchor. Take two runs:
 
 1. B's machine loses power. Later it starts with its own disk.
 2. C is cut off. A returns, B is vouched for, and the two acknowledge reports. A dies, B is rolled back to its disk from before the vouch, and the cut heals.
@@ -27,8 +27,14 @@ B's disk is the same in both, and so is all that C has heard. The first must go 
 | attempt | why not |
 | --- | --- |
 | note the vouch on B's disk, or on A's | The first is rolled back, and the second is dead |
-| let a hold lapse after some time | It is safe only if every vouch waits that long. A short time makes each slow restart need an operator, and a long one lengthens each outage that a vouch should end |
 | keep a hold only while B's port refuses connections | A machine that reboots, or a pod that moves, refuses nothing. A firewall can refuse for a node that runs |
 | refuse to vouch for a copy that may be anchored | If C is lost for good, the shard would never come back |
 
-An operator can close the gap: restart a node that was cut off during a vouch before it is connected again. It then holds nothing.
+**Fix.** Only time can part the two runs, so the second is made to take longer. A hold lapses five minutes after the copy last renewed it, and a vouch waits until any hold of an absent peer has lapsed.
+This had been rejected because every vouch would have to wait. But the copy's log can say where it is anchored. That note would prove nothing after a rollback, yet a vouch is the operator's word that there was none. So only a copy that is anchored to the absent node waits, and not even that one if the node's machine refuses connections.
+
+**Tests.** `TestAPeerThatMissedAVouchLetsNoRolledBackCopyThrough` fails without the lapse, and without the wait. The wide simulation used to spare a disk while an overruled anchor was held. It no longer does, and passed 600 seeds with a vouch in each.
+
+**Cost.** A restart beside a dead node needs a vouch if it takes over five minutes. A vouch waits up to 5 min 15 s if the copy was anchored to a machine that is now silent. What follows a vouch now rests on clocks that run at about the same rate.
+
+**What is left.** A firewall that refuses connections makes a running node look stopped, and `--accept-loss` does not wait. The loss then still needs the cut, the vouch, a death, the rollback and the healing, all within five minutes. `TestAPeerBehindAFirewallThatRefusesLetsNoRolledBackCopyThrough` shows it, and is expected to fail. Waiting for a closed port too would end that, and would add five minutes to a common outage: nodes are stopped in turn, and the last does not start again.

@@ -12,6 +12,6 @@
 
 **Cost.** None.
 
-**What failed, or is left.** With no address to ask, a restore of such a backup cannot tell a rehearsal from a disaster, and takes itself for the replacement. Only the operator's word could tell them apart, and requiring it would break every documented restore. So the manual has such a rehearsal use a copy of the archive and new keys.
+**What failed, or is left.** With no address to ask, a restore of such a backup cannot tell a rehearsal from a disaster, and takes itself for the replacement. The restored nodes are given the same bytes in both, and hear the same. Only the operator's word could tell them apart. Requiring it would break every documented restore of such a backup, and making it a trial would refuse the clients after a failed upgrade, which is what that backup is for. So `init` says what it has assumed, and takes `--as trial`.
 
 `TestARestoreOfAnEarlierReleasesBackupBesideItsClusterIsATrial` shows it, and is expected to fail.

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"example.com/freezeframe/internal/cluster/placement"
+	"example.com/freezeframe/internal/lib/knownbug"
 )
 
 // strand leaves b anchored to c, which is cut off, and in touch with a.
@@ -33,6 +34,17 @@ func TestAPeerThatMissedAVouchLetsNoRolledBackCopyThrough(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { rollBackAfterAVouch(t, vouch, func(*Group) {}) })
 	}
+}
+
+// To a and b, this is the twin of TestAVouchDoesNotWaitForTheHoldOfAPeerThatHasStopped. See journal/bugs/stale-anchor.md.
+func TestAPeerBehindAFirewallThatRefusesLetsNoRolledBackCopyThrough(t *testing.T) {
+	if knownbug.Expect(t, "without what was acknowledged") {
+		return
+	}
+	rollBackAfterAVouch(t, func(s *simulation, b *host) {
+		b.group().NoteStopped([]placement.NodeID{b.group().anchoring.peer.Node()})
+		s.vouchUntilTaken(b)
+	}, func(*Group) {})
 }
 
 // A vouch that accepts a loss waits for no hold to lapse.

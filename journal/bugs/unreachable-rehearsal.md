@@ -1,0 +1,15 @@
+# A rehearsal that could not reach its cluster took itself for the replacement
+
+**Found by** a review of [the design of trials](../trial-or-replacement.md).
+
+**How it showed.** A restore behind a firewall, or with keys of its own, took the running cluster's place: it accepted that cluster's tokens if it had its keys, and posted to its webhook. And an edge whose `--peers` had all become a trial's took registrations there.
+
+**Cause.** Both were guesses. No answer was taken for a stopped cluster, and a list of peers for the operator's intent.
+
+**Fix.** A replacement needs a sign: a founder has a member's address, or half of the members refuse connections or have left the cluster. Nodes that run with other keys make it a trial. With no sign, `init` founds nothing and asks for `--as trial` or `--as replacement`. An edge serves a trial only with `--serve-trial`.
+
+**Tests.** `TestARehearsalThatCannotReachItsClusterRefusesThatClustersTokens` has both twins, a cluster that is cut off and one that is gone. `TestAnEdgeWhosePeersAreAllATrialsServesItOnlyIfItWasStartedForOne`.
+
+**Cost.** A real restore on new addresses, whose old machines are silent, sends its backup twice.
+
+**What failed, or is left.** Founding a trial in doubt is not safe either: after a real disaster it takes registrations and reports, and must then be thrown away. A firewall that refuses connections still looks like stopped nodes. So does a silent cluster, to a rehearsal on a former member's address that is given no audit logs.
