@@ -58,8 +58,33 @@ A mail that finds its episode and has a word left over costs two more verdicts, 
 - The controls were sought in a person's latest twelve hours, so a morning ticket from an all-day room had none, and passed.
 - A word after a full name was taken for a firm's. In a form that has lost its line breaks, it is the next field's label.
 
+## What a reading assumes
+
+That left 106 tickets with "no episode" under another reading than was meant. All but three have a word left over, but a question for each such word would go to 1,445 of the 2,707 tickets that must be answered.
+
+A reading assumes what the text was not seen to say: the latest day, the ticket's zone, and that the time and the room are the trouble's. So a word matters only if it stands where such a part would be said, and the person's stays offer a rival.
+
+| assumed | in doubt by an unexplained word that stands | the rival |
+| --- | --- | --- |
+| the latest day | beside the time, or in a clause that says when something was | a stay at that time on another day |
+| the ticket's zone | after the time, or as an address or a national phone number | a stay at that time in another zone |
+| the room | in a sentence on the room that does not tell of the trouble, or between it and the trouble's subject | another room at that time |
+| that the time is the trouble's | between the trouble and the time | none is needed |
+
+One episode settles each of these, so they cost no question for somebody who had the trouble that they report. Each cell below has the figure before, and then after, with no episode.
+
+| tickets | misread | needless questions |
+| --- | --- | --- |
+| the 5,143 older ones | 106, 48 | 235, 255 |
+| set 29, 38 hard, written before the change | 13, 3 | |
+| set 30, 24 hard, at first sight | 12, 4 | |
+| set 30, 16 ordinary, at first sight | 0, 0 | 0, 1 |
+
+Set 30 was written just after the change and aims at the same kinds, so it flatters the reader.
+
+Coarser places were tried first. Any word beyond a plain complaint in the time's clause caught 21 for 206 questions, and any in its sentence 43 for 892. Any word at all in a ticket with no day caught 11 for 147.
+
 ## What is left
 
-106 tickets still get "no episode" under another reading than was meant, if the person had none at all. Nearly all were written to break the reader.
-Many show their zone only by a town or a national phone number. A question for each word left over would end that, but would break the promise that four tickets in five need none.
+Many of the 48 tell of a second event in words that are each known, as in "I finally got the picture again at 20:30". The tests allow no more questions of the fresh sets.
 `TestATicketOfSomebodyWithNoEpisodeIsNotMisread` is expected to fail.

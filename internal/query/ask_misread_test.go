@@ -2,12 +2,17 @@ package query_test
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query"
 )
+
+// tuesdayMorning is when most of the labelled tickets were written.
+const tuesdayMorning = 1799133900000
 
 // The day is in a file's name or is "the one before", or the minutes are Spanish words.
 func TestATimeThatIsGivenIndirectlyIsNotMisread(t *testing.T) {
@@ -17,6 +22,27 @@ func TestATimeThatIsGivenIndirectlyIsNotMisread(t *testing.T) {
 // The other person shares the writer's first name, or is named in a signature, as the other party, or as the one who passes the mail on.
 func TestATicketIsNotTakenForThatOfSomebodyElseWhomItNames(t *testing.T) {
 	expectReadingOrQuestion(t, "testdata/tickets/four-days")
+}
+
+func TestADegreeOrAWeekdayBesideANameCostsNoQuestion(t *testing.T) {
+	service := ticketsService(t)
+	for _, text := range []string{"Tom Lee PhD, room 7731, Saturday 20:14", "Room 7731 froze on Saturday at 20:14.\n\nTom Lee MSc CEng", "Saturday Tom, room 7731, 20:14"} {
+		if v, err := service.Ask(t.Context(), text, "Europe/Berlin", query.Options{At: tuesdayMorning}); err != nil || !strings.HasPrefix(v.Reading.Text, "Tom Lee (u-2207), room 7731, Sat 2 Jan") {
+			t.Errorf("%q gets %v, %v", text, v, err)
+		}
+	}
+}
+
+// Manila's letters are those of Los Angeles, Jerusalem's those of India, and Alaska's are not read at all.
+func TestAChoiceIsAnsweredWhenTypedInAnyZone(t *testing.T) {
+	service := ticketsService(t)
+	for _, zone := range []string{"Asia/Manila", "America/Havana", "America/Anchorage", "Asia/Jerusalem", "Asia/Shanghai", "Africa/Nairobi", "Asia/Kathmandu", "Europe/Berlin"} {
+		_, err := service.Ask(t.Context(), "Tom Lee, room 7731", zone, query.Options{At: tuesdayMorning})
+		choice := apierr.From(err).Choices[0]
+		if v, err := service.Ask(t.Context(), choice.Text, zone, query.Options{At: tuesdayMorning}); err != nil || v.Reading.From != choice.From {
+			t.Errorf("in %s, %q gets %v, %v", zone, choice.Text, v, err)
+		}
+	}
 }
 
 // With no episode, nothing shows that the reader has missed what a text turns on. The verdict is true, but its reading is not the one meant.

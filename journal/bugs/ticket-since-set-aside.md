@@ -6,7 +6,7 @@
 
 **Cause.** A time after "since" was set aside unless a known word told of a trouble, and such a time contested nothing.
 
-**Fix.** It counts among the unused times, so an episode then has the ticket asked back.
+**Fix.** It counts among the unused times, so an episode from then on has the ticket asked back. The first fix looked only at its first five minutes, which a second independent test showed.
 
 **Test.** `TestATroubleSinceSomeTimeInUnknownWordsIsNotSetAside`.
 

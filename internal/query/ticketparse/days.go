@@ -245,8 +245,9 @@ func (m *message) weekdayAt(i int) *day {
 		}
 	}
 	found := &day{extent: extent{i, i + 1}, role: roleFirm, weekdays: []time.Weekday{time.Weekday(t.meaning[weekday])}, last: lead.is(recent)}
-	// "Sunday Okafor" stands by itself as a name does.
-	firstName := (t.pause > space || lead.is(label, intro, signOff)) && properCase(t.text) && follows.unknown() && properCase(follows.text) && m.next(i+2).text == ""
+	// "Sunday Okafor" stands by itself as a name does. Thursday and Saturday are hardly ever given as names.
+	given := found.weekdays[0] != time.Thursday && found.weekdays[0] != time.Saturday
+	firstName := given && (t.pause > space || lead.is(label, intro, signOff)) && properCase(t.text) && follows.unknown() && properCase(follows.text) && m.next(i+2).text == ""
 	if !t.is(alsoName) && !firstName || lead.is(on, recent) {
 		return found
 	}

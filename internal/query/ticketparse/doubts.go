@@ -210,8 +210,9 @@ func (m *message) looksBack(c extent) bool {
 func (m *message) stampsText(d *day, o *option) bool {
 	counts := o.relative || slices.ContainsFunc(o.days, func(own *day) bool { return own.counted() && own != d })
 	c := m.clauseOf(d.extent)
-	if slices.Contains(o.days, d) {
-		return counts && d.end <= o.first && m.hasColon(d.end-1, o.first)
+	quotes := d.end <= o.first && m.hasColon(d.end-1, o.first)
+	if slices.Contains(o.days, d) || quotes && m.troubleIn(extent{c.first, d.first}) < 0 && m.troubleIn(c) >= 0 {
+		return counts && quotes
 	}
 	written := m.hasKind(c, errand, filed) || !m.hasKind(c, writer, denies, event) && len(d.weekdays) < 2
 	return counts && written && !d.orName && !m.hasKind(c, well, trouble)

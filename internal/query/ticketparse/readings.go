@@ -47,6 +47,9 @@ func (r *Split) readings(p *Person, t *Times, unheard bool) *Readings {
 			l.stateRivals()
 		}
 		l.stateOpenDay(plain)
+		if !plain {
+			l.doubtAssumptions(&t.options[0])
+		}
 		rs.stated, rs.guessed, rs.doubt, rs.untied = l.inRooms(l.spansStated), l.guessed, l.doubt, l.untied
 		if len(rs.stated) > len(l.spansStated) {
 			rs.Doubt(cmp.Or(p.Name, p.Participant) + " was in more than one room then")
@@ -59,6 +62,7 @@ func (r *Split) readings(p *Person, t *Times, unheard bool) *Readings {
 		if !plain {
 			rs.remote, rs.countsBack = l.remote, o.relative
 			rs.unused, rs.leftOver = l.inRooms(l.unusedSpans(o)), l.leftOver(o)
+			rs.roomAside = l.mayMoveRoom()
 		}
 	}
 	rs.stays = l.inRooms(t.hours(l.stays, l.spansStated))

@@ -401,10 +401,30 @@ func merge(stays []clock.Span) (merged []clock.Span) {
 }
 
 func (s Span) String() string {
+	zone, _ := time.UnixMilli(s.To).In(s.Zone).Zone()
+	// Many zones have only an offset for a name.
+	return s.format(strings.ContainsAny(zone, "+-"))
+}
+
+// asTyped is String for a text that is asked as a ticket again. Its zone has letters only if they can be read as no other offset.
+func (s Span) asTyped() string {
+	to := time.UnixMilli(s.To)
+	letters, offset := to.In(s.Zone).Zone()
+	read := abbreviations[strings.ToLower(letters)]
+	return s.format(len(read) == 0 || slices.ContainsFunc(read, func(z Zone) bool {
+		there, err := time.LoadLocation(z.Name)
+		if err != nil {
+			return true
+		}
+		_, other := to.In(there).Zone()
+		return other != offset
+	}))
+}
+
+func (s Span) format(withOffset bool) string {
 	to := time.UnixMilli(s.To).In(s.Zone)
 	zone, _ := to.Zone()
-	// Many zones have only an offset for a name.
-	if strings.ContainsAny(zone, "+-") {
+	if withOffset {
 		zone = to.Format("UTC-07:00")
 	}
 	return fmt.Sprintf("%s to %s %s", time.UnixMilli(s.From).In(s.Zone).Format("Mon 2 Jan 15:04"), to.Format("15:04"), zone)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"math/bits"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -67,6 +68,9 @@ func (m *message) mayEndName(e extent) bool {
 	return (follows.text == "" || follows.is(says, reports, here)) && !t.is(trouble, here, again, reports, says, grammar)
 }
 
+// degree is letters after a name, such as PhD and CEng. No name ends in a capital, or begins with two.
+var degree = regexp.MustCompile(`^(?:[A-Z][a-z]{1,4}[A-Z]|[A-Z]{2,}[a-z]{1,4}|Esq)$`)
+
 // longerName returns a name that has the person's whole name in it, if the ticket has theirs nowhere by itself: "Tom Lee Studios".
 func (r *Split) longerName(p *Person, parts []string) (longer string) {
 	for i := range r.phrases {
@@ -81,7 +85,10 @@ func (r *Split) longerName(p *Person, parts []string) (longer string) {
 		if !m.cased || labelled || named.first > 0 && named.standing <= trailing && m.token(named.first).pause != newLine {
 			return ""
 		}
-		if next == len(named.words) || named.words[next].Filler || strings.ContainsAny(named.words[next].Typed, "'’") || !properCase(named.words[next].Typed) {
+		if next == len(named.words) || named.words[next].Filler {
+			return ""
+		}
+		if typed := named.words[next].Typed; strings.ContainsAny(typed, "'’") || !properCase(typed) || degree.MatchString(typed) {
 			return ""
 		}
 		longer = named.String()

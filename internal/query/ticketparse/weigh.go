@@ -50,6 +50,8 @@ type Readings struct {
 	doubt string
 	// leftOver is a word that no reading accounts for, and that may change what the ticket means.
 	leftOver string
+	// roomAside is a word by which the trouble may have been in another room, if the person was in one then.
+	roomAside string
 	// absent says that the person was there at no time that the text points to.
 	absent bool
 	// untied says that the trouble may have been at none of those times.
@@ -91,7 +93,7 @@ func (rs *Readings) Choices() (choices []apierr.Choice) {
 }
 
 func (r Reading) choice() apierr.Choice {
-	text := fmt.Sprintf("%s, room %s, %s", cmp.Or(r.Person.Name, r.Person.Participant), r.Room, r.Span)
+	text := fmt.Sprintf("%s, room %s, %s", cmp.Or(r.Person.Name, r.Person.Participant), r.Room, r.asTyped())
 	return apierr.Choice{Text: text, Room: r.Room, Participant: r.Person.Participant, From: r.From, To: r.To}
 }
 
@@ -211,6 +213,10 @@ func (rs *Readings) Weigh(evidence Evidence) (Reading, error) {
 	remote, err := s.weigh(slices.Concat(elsewhere, rs.unused, rs.remote()))
 	if err != nil {
 		return Reading{}, err
+	}
+	if rs.roomAside != "" && len(elsewhere) > 0 {
+		why := fmt.Sprintf("They were in another room too at that time, and %q may point to it", rs.roomAside)
+		return Reading{}, rs.ask(why, slices.Concat(likely[:len(rs.stated)], remote[:len(elsewhere)]), nil)
 	}
 	if rs.countsBack && likely[0].Provisional {
 		// The reports of "just now" may yet bring its episode, so an older one is no sign that the time was misread.

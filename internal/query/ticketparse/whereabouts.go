@@ -84,8 +84,14 @@ func (m *message) standsAsPlace(i int) bool {
 	t, lead := &m.tokens[i], m.prev(i)
 	proper := !m.foreign && (capital(t.text) || !m.cased) && !t.owns && !m.next(i+1).is(event)
 	afterClock := slices.ContainsFunc(m.moments, func(o *moment) bool { return o.clock != nil && o.end == i }) && t.pause < stop
+	// "Greetings from sunny Tenerife"
+	first := i
+	if small(lead.text) && !lead.is(from) {
+		first--
+	}
+	writesFrom := m.prev(first).is(from) && (m.prev(first-1).is(greeting, signOff) || m.prev(first-1).key == "writing")
 	return lead.is(livesIn) || m.token(i-1).zone && t.pause <= comma && capital(t.text) || m.next(i+1).zone && proper ||
-		proper && (lead.key == "in" || lead.is(from) && m.prev(i-1).is(greeting, signOff) || m.next(i+1).key == "office" || m.next(i+1).is(here) && t.pause > space || afterClock && m.next(i+1).text == "")
+		proper && (lead.key == "in" || writesFrom || m.next(i+1).key == "office" || m.next(i+1).is(here) && t.pause > space || afterClock && m.next(i+1).text == "")
 }
 
 // shortestTown is the fewest letters of a town that counts. Shorter ones are more often initials or first names.
