@@ -80,7 +80,7 @@ func (l *listing) mayGiveZone(o *option) string {
 	// "12:14 Mountain View time"
 	after := extent{o.end, min(o.end+longestNounPhrase, m.sentenceOf(o.extent).end)}
 	for i := after.first + 1; i < after.end; i++ {
-		if t, lead := &m.tokens[i], m.prev(i); t.key == "time" && m.cased && properCase(lead.text) && properCase(m.prev(i-1).text) && !(lead.zone && m.prev(i-1).used) {
+		if t, lead := &m.tokens[i], m.prev(i); t.key == "time" && m.cased && properCase(lead.text) && properCase(m.prev(i-1).text) && (!lead.zone || !m.prev(i-1).used) {
 			return m.quote(extent{i - 2, i + 1})
 		}
 	}

@@ -73,22 +73,20 @@ func (l *listing) unusedSpans(o *option) (spans []Span) {
 			spans = append(spans, l.onDay(o, d)...)
 		}
 	}
-	var onward []Span
 	for _, other := range l.asides {
-		switch {
-		case cleared(other.extent):
-		case other.maybeOnset:
-			onset := *other.moment
-			other.moment, onset.goesOn = &onset, true
-			onward = append(onward, l.spans(&other, l.stays, false)...)
-		case other.role > roleAside:
+		// "It hasn't been fine since 20:40" clears nothing.
+		if other.maybeOnset && m.negated(m.clauseOf(other.extent)) || (other.role > roleAside || other.maybeOnset) && !cleared(other.extent) {
 			spans = append(spans, l.spans(&other, l.stays, false)...)
+			if other.maybeOnset {
+				onset := *other.moment
+				other.moment, onset.goesOn = &onset, true
+				spans = append(spans, l.spans(&other, l.stays, false)...)
+			}
 		}
 	}
-	// A trouble that goes on may well reach over the stated time, and is another reading all the same.
-	return append(slices.DeleteFunc(spans, func(s Span) bool {
+	return slices.DeleteFunc(spans, func(s Span) bool {
 		return slices.ContainsFunc(l.spansStated, func(stated Span) bool { return stated.Overlaps(s.Span) })
-	}), onward...)
+	})
 }
 
 // partsFromTrouble returns an unread word of the time's clause, by which the time is that of something else than the trouble.
