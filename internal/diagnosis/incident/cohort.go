@@ -86,6 +86,9 @@ func (i *Incident) Explains(v *verdict.Verdict, s *report.Session) bool {
 	if !i.Has(s) || !ofItsKind || shared == 0 {
 		return false
 	}
+	if v.SecondOutage && i.End != 0 && v.Start > i.Start+report.DefaultDur && v.End > i.End+report.DefaultDur {
+		return false // The cohort's fault was the lesser trouble, and this outage both began and ended later.
+	}
 	span := i.Span()
 	span.From = max(span.From, s.JoinedAt)
 	beganWith := span.From-meetsMs <= v.Start && v.Start <= max(i.Start, s.JoinedAt+cohort.JoiningMs)+meetsMs

@@ -78,6 +78,17 @@ func (t *Table) FailedOutright(seconds Seconds) bool {
 	return t.Turnout(seconds, func(r Result) bool { return r.Standing() == Failed }).Outright()
 }
 
+// outrightMs is for how much of some of its seconds next to everybody was hit, in more rooms than a provider takes by chance.
+func (t *Table) outrightMs(seconds Seconds) (ms int64) {
+	for ; seconds.Len() > 0; seconds.First++ {
+		r := t.Results[seconds.First-t.Seconds.First]
+		if r.Rooms > leastControlRooms && r.RoomsHit == r.Rooms && stat.Percent(r.Affected, r.Compared) >= outrightPercent {
+			ms += 1000
+		}
+	}
+	return ms
+}
+
 // course is how a total's rooms fared in an episode, in shareUnits.
 type course struct {
 	// rooms is all of them. troubled were hit or dark, and beside is those of them whose neighbours were fine.
@@ -92,6 +103,8 @@ type course struct {
 	end int64
 	// late says that the onset was well into the episode.
 	late bool
+	// failedBriefly says that for half of the episode or more, many had trouble and many were spared.
+	failedBriefly bool
 }
 
 // courseOf reads a total's counts of some seconds, among which are the episode's.
@@ -105,14 +118,19 @@ func courseOf(counts []Counts, reads, episode Seconds) (c course) {
 	if len(inner) > 2*edgeSeconds {
 		inner = inner[1 : len(inner)-1]
 	}
-	var seconds int64
+	var seconds, partial int64
 	for _, second := range inner {
-		c.peak = max(c.peak, stat.Percent(troubled(second), int64(second.Total())))
+		percent := stat.Percent(troubled(second), int64(second.Total()))
+		c.peak = max(c.peak, percent)
+		if beyondPrivatePercent <= percent && percent < convictPercent {
+			partial++
+		}
 		if second.Total() > 0 {
 			c.rooms, c.troubled, c.beside, seconds = c.rooms+int64(second.Total()), c.troubled+troubled(second), c.beside+int64(second[besideSpared]), seconds+1
 		}
 	}
 	c.rooms, c.troubled, c.beside = c.rooms/max(1, seconds), c.troubled/max(1, seconds), c.beside/max(1, seconds)
+	c.failedBriefly = partial > edgeSeconds && 3*partial >= seconds
 	// A fault may come and go, or be older than the episode, so what is usual is taken from the calmer seconds.
 	before := slices.DeleteFunc(slices.Clone(counts[:max(0, first-edgeSeconds)]), func(c Counts) bool { return c.Total() == 0 })
 	calm := func(of func(Counts) int64) int64 {
@@ -184,7 +202,7 @@ func (c *course) isControl() bool { return c.hasRooms(leastControlRooms) }
 
 // failed reports whether it failed outright, and not only for a small part of the episode.
 func (c *course) failed() bool {
-	return c.isControl() && c.peak >= outrightPercent && 2*c.troubled >= c.rooms
+	return c.isControl() && c.peak >= outrightPercent && 2*c.troubled >= c.rooms && !c.failedBriefly
 }
 
 func (c *course) hasRooms(n int64) bool { return 2*c.rooms > (2*n-1)*shareUnits }
@@ -224,6 +242,8 @@ func compareTotals(q Question, reads Seconds, totals []Tally) Control {
 	if control != Widespread && own.outnumberedBy(others) {
 		control = Echoed
 	}
+	echo := echoOf(&own, others)
+	control = echo.corrects(control, &own)
 	if control == Echoed && own.failed() {
 		return Engulfed
 	}
@@ -381,6 +401,9 @@ func (s *survey) withoutEcho(own *course) Control {
 		// The other relays have too few rooms to prove that people were singled out there, but they were not spared either.
 		return Echoed
 	case own.isControl() && own.singledOut() && !s.pool.hasRooms(leastControlRooms):
+		return Uncontrolled
+	case own.singledOut() && wholeShare*(own.rise()-own.singled()) < own.rise() && own.risePercent() <= heavyPercent && own.risePercent()*s.pool.rooms <= 100*leastControlRooms*shareUnits:
+		// A few people were hit, and the other relays have so few rooms that a provider with a smaller share there may have had nobody.
 		return Uncontrolled
 	}
 	return Confined

@@ -59,6 +59,8 @@ type Finding struct {
 	Failure clock.Span
 	// FailedMs is for how much of the episode it had failed. A blip within a long one counts here, and is no Failure.
 	FailedMs int64
+	// OutrightMs is for how much of the episode it spared nobody, in several rooms.
+	OutrightMs int64
 	// Result counts the rooms and their sessions during the Failure, or else during the episode.
 	// Late reports often change Compared and Affected, so those must decide nothing and stay out of the digest.
 	Result
@@ -105,7 +107,7 @@ func Judge(q Question, reads Seconds, tallies []Tally) Finding {
 func judgeTable(q Question, table *Table) Finding {
 	reads := table.Seconds
 	episode := SecondsOver(q.Episode).Intersect(reads)
-	f := Finding{SinglesOut: table.singlesOut(episode)}
+	f := Finding{SinglesOut: table.singlesOut(episode), OutrightMs: table.outrightMs(episode)}
 	for _, run := range table.Failures(0) {
 		f.FailedMs += run.Span().Intersect(q.Episode).Length()
 	}

@@ -68,6 +68,9 @@ func (f *facts) cohortFits(relay string, r result) bool {
 	if r.branch == branchMuchOfRelay {
 		return f.Viewer.Session.Tags != ""
 	}
+	if r.Side == verdict.Relay && (sendersRelayAcquitted(f) || troubleWasWidespread(f)) {
+		return true // The other relay on the way had a fault that was everywhere.
+	}
 	// A provider that fails both ways takes a room's senders along with its viewers.
 	rooms := f.further.rooms[f.subject(relay)]
 	return r.Side == verdict.Relay && rooms != nil && rooms.Rooms > 0 && !rooms.Outright() && relay == f.sender.Relay && senderLostOthers(f)
@@ -126,9 +129,20 @@ func (q *evaluation) fetchControls() error {
 	answers, err := e.everyRelay.Compare(q.questionsOn(e.wantedControls)...)
 	for i, control := range answers {
 		key := e.wantedControls[i]
-		if e.controls[key] = control; control == relayvote.Widespread && e.rooms[key] != nil {
-			e.rooms[key] = e.rooms[key].Acquitted()
+		switch rooms := e.rooms[key]; {
+		case control != relayvote.Widespread || rooms == nil:
+		case failedAudienceMeanwhile(key, rooms):
+			control = relayvote.Echoed
+		default:
+			e.rooms[key] = rooms.Acquitted()
 		}
+		e.controls[key] = control
 	}
 	return err
+}
+
+// failedAudienceMeanwhile reports whether a relay failed outright for a part of an audience's episode. However much more their own
+// lines cost the viewers, that part is an episode of the sender's.
+func failedAudienceMeanwhile(key subject, rooms *relayvote.Finding) bool {
+	return key.Group.Episodes[0].Viewer == nil && rooms.OutrightMs >= lingersMs && 2*rooms.OutrightMs < key.Group.Time().Length()
 }

@@ -19,7 +19,7 @@ import (
 func (q *evaluation) explain(v *verdict.Verdict, f *finding) {
 	v.Blame, v.Suspects, v.Start, v.End, v.Branch = f.Blame, f.suspects, f.span.From, f.span.To, f.branch
 	r, c := f.rule, q.counselFor(f)
-	v.Figures = f.figures()
+	v.Figures, v.SecondOutage = f.figures(), f.facts.Midway && blackout(f.facts)
 	if f.relayUnproven() {
 		c.open = "one of our servers"
 	}

@@ -287,6 +287,16 @@ func viewersRelayUncleared(f *facts) bool {
 	return !hasPeers(f) && !viewerQueued(f) && f.tooManyAlikeToClear(f.Link.Relay)
 }
 
+// oneOfTwoOtherRoomsHit: the viewer's relay has just two, and one was hit for most of a long episode in which nobody here got the stream whole.
+// With this room that is two of its three, so the one that was fine does not clear it.
+func oneOfTwoOtherRoomsHit(f *facts) bool {
+	if !nobodyGotItWhole(f) || brief(f) || !senderOnSameRelay(f) {
+		return false
+	}
+	rooms := f.otherRoomsOn(f.Link.Relay)
+	return rooms != nil && rooms.Rooms == 2 && rooms.RoomsHit == 1
+}
+
 // severalWentDarkAlike: the same outage is in other rooms on the viewer's relay, however few of them.
 func severalWentDarkAlike(f *facts) bool {
 	rooms := f.severalRoomsOn(f.Link.Relay)

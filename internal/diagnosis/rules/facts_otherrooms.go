@@ -126,6 +126,13 @@ func (f *facts) failedAsAWhole(relay string) bool {
 	return explains && !predates && (!outlasts || !severe)
 }
 
+// failedEverybodyAlike reports whether all in each of its several other rooms suffered the same as here, for the same seconds.
+// What spills over from another relay spares the rooms that have no sender there.
+func (f *facts) failedEverybodyAlike(relay string) bool {
+	inStep := f.roomsInStep(relay)
+	return inStep.hit > episode.Several && inStep.spared == 0 && f.failedAsAWhole(relay)
+}
+
 // failedInPart reports whether several of its rooms suffered for the same seconds as this one, as when one of its workers
 // fails, or its link to another relay. The more of this room's witnesses it served well, the more rooms that takes.
 func (f *facts) failedInPart(relay string) bool {
@@ -192,6 +199,8 @@ func otherRoomsConvictSendersRelay(f *facts) bool {
 		return true
 	case senderOnOtherRelay(f) && viewersOwnWayFailed(f) && f.failedAsAWhole(f.Link.Relay):
 		return false
+	case senderOnOtherRelay(f) && f.Viewer != nil && senderClean(f) && f.failedEverybodyAlike(f.Link.Relay):
+		return false // The viewer's relay accounts for all of it, and the sender's may have failed only its own viewers.
 	case f.failedAsAWhole(home) && hitOnSeveralRelays(f) && everybodyHit(f):
 		return true
 	}

@@ -55,6 +55,11 @@ func senderLostAsMuch(f *facts) bool {
 // senderLostNoLess: the sender's loss is most of the viewer's, so little was added after it.
 func senderLostNoLess(f *facts) bool { return f.Lossy && 4*f.sender.LossPercent >= 3*f.LossPercent }
 
+// sendersLossAccountsForAll: the sender lost many packets, and the viewer hardly more.
+func sendersLossAccountsForAll(f *facts) bool {
+	return senderLostHeavily(f) && !vaguelyTimed(f) && stat.Percent(f.sender.LossPercent, f.HarmPercent) >= 100-strayLossPercent
+}
+
 // senderClean: the sender reported until a loss would have shown, and none did but what its relay caused.
 func senderClean(f *facts) bool {
 	return f.sender.Clean(f.HarmPercent) || f.relaysLoss && f.sender.Complete
@@ -329,9 +334,9 @@ func lostWhatItTookIn(r *account.Placed) bool {
 	return lossy > 0 && 2*lossy >= len(r.Received)
 }
 
-// senderHeardNothing: it got nothing of the others in half of the episode. A browser then halves its frames, whatever its device can do.
+// senderHeardNothing: it got no word from its relay, or nothing of the others in half of the episode. A browser then halves its frames, whatever its device can do.
 func senderHeardNothing(f *facts) bool {
-	return senderLostOthers(f) || senderReported(f) && f.sendersShare(f.CoreSpan(), gotNoPacket) >= episode.MostPercent
+	return senderLostOthers(f) || senderWentDeaf(f) || senderReported(f) && f.sendersShare(f.CoreSpan(), gotNoPacket) >= episode.MostPercent
 }
 
 // senderLostSome: more than stray packets, whether or not that is put down to its relay.
@@ -355,6 +360,11 @@ func framesOnlyHalved(f *facts) bool {
 }
 
 func senderQueued(f *facts) bool { return f.sender.Queued() }
+
+// senderFramesCollapsed: it made far fewer frames, and does not say that its bandwidth was short.
+func senderFramesCollapsed(f *facts) bool {
+	return f.sender.FramesCollapsed && !f.sender.LimitedByBandwidth
+}
 
 func senderFramesFell(f *facts) bool { return f.sender.FramesFell }
 
@@ -475,3 +485,13 @@ func (f *facts) senderCountsPackets() bool {
 }
 
 func senderAnswered(f *facts) bool { return answered(f.sender.Answers) }
+
+// sendersFaultCameAfterTheSpan: the ticket asks about the start of the episode only, and the sender's own reports show that all was well until its end.
+func sendersFaultCameAfterTheSpan(f *facts) bool {
+	asked := clock.Span{From: f.Span.From, To: f.search.Span.To}
+	if !ownTicket(f) || asked.Length() < 2*longestCheckGapMs || f.Span.To < asked.To+lingersMs {
+		return false
+	}
+	s := f.StatsOf(f.search.Senders[f.From], asked)
+	return s.Clean(0) && s.AnsweredPromptly && !s.FramesFell && !s.LimitedByCPU && !s.BackedOff && !s.CutOff && !s.OutOfTouch && (f.sender.FramesFell || senderLostPackets(f))
+}

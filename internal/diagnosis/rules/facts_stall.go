@@ -43,8 +43,8 @@ func (f *facts) hearing(from string) truth {
 		return unknown
 	case during.hit > 0:
 		return no
-	case f.WorstMs < unseenOutageMs:
-		return unknown // the stall may have left no report empty
+	case f.WorstMs < unseenOutageMs, !f.Lossy && f.Speech && f.HarmPercent < wholePercent && (f.Viewer != nil && f.burstIn(f.Viewer.Reports) || said.Strained):
+		return unknown // One brief stall may leave no report empty, and so may each of several.
 	}
 	return yes
 }

@@ -164,17 +164,17 @@ func viewersLineFailedToo(f *facts) bool {
 
 // pictureOutlastedSendersTrouble: for longer than any wait for a key frame, the sender made frames and lost none, and their packets came and gave no picture.
 func pictureOutlastedSendersTrouble(f *facts) bool {
-	blank := shareOf(f.Viewer.Reports, f.Span, func(r *account.Placed) bool {
-		return slices.ContainsFunc(r.Received, func(t report.Received) bool {
-			return t.From == f.From && t.FramesDecoded.Known() && t.FramesDecoded.Int() == 0 && t.Packets.Int() > 0 && !lostMany(t.Lost, t.Packets)
-		})
-	})
-	sound := shareOf(f.reportsOf(f.From), f.Span, func(r *account.Placed) bool {
+	blank := func(t report.Received) bool {
+		return t.From == f.From && t.FramesDecoded.Known() && t.FramesDecoded.Int() == 0 && t.Packets.Int() > 0 && t.Lost.Known() && !lostMany(t.Lost, t.Packets)
+	}
+	sound := func(r *account.Placed) bool {
 		return slices.ContainsFunc(r.Sent, func(t report.Sent) bool { return t.Frames.Int() > symptom.SlideshowFPS }) &&
 			!slices.ContainsFunc(r.Sent, func(t report.Sent) bool { return lostMany(t.Lost, t.Packets) }) && !queuedAbove(f.sender.UsualRTT)(r)
-	})
-	both := int64(blank + sound - 100)
-	return f.sender.CountsLoss && both >= settledHitPercent && both*f.Span.Length()/100 > 2*symptom.KeyFrameMs
+	}
+	both := int64(shareOf(f.Viewer.Reports, f.Span, func(r *account.Placed) bool {
+		return slices.ContainsFunc(r.Received, blank) && f.sendersShare(r.Interval(), sound) == 100
+	}))
+	return (f.sender.CountsLoss || blamesEncoder(f)) && both >= settledHitPercent && both*f.Span.Length()/100 > 2*symptom.KeyFrameMs
 }
 
 func lostMany(lost, packets report.Num) bool {

@@ -20,7 +20,9 @@ func lostAfterAnAcquittedRelay(f *facts) bool {
 	case f.Speech && !nobodyGotItWhole(f) && !momentary(f):
 		return true
 	case f.Viewer != nil:
-		return f.Lossy
+		// What the viewer's line lost may be the lesser part, beside what the sender's held up for everybody.
+		heldUp := 2*f.LossPercent < f.HarmPercent && severalHit(f) && senderStalled(f) && !viewersOwnWayFailed(f)
+		return f.Lossy && !heldUp
 	}
 	return f.mostOfSample(func(p *episode.PeerLink) bool {
 		_, percent := f.lossAt(p, report.Audio, report.Video, report.Screen)
@@ -67,3 +69,11 @@ func sendersPictureLeftAsUsual(f *facts) bool {
 func tooManyLostItForTheirOwnLines(f *facts) bool {
 	return f.audience().hit >= settlingWitnesses || severalHit(f) && (sendersRelayServedOthers(f) || viewersRelayServedOthers(f))
 }
+
+// bothEndsHeardNothing: the viewer's own line was out, and the sender only halved its frames, as a browser does when its line is out too.
+func bothEndsHeardNothing(f *facts) bool {
+	return troubleWasWidespread(f) && blackout(f) && viewersOwnWayFailed(f) && framesOnlyHalved(f) && senderHeardNothing(f)
+}
+
+// mayOnlyBeDeaf reports whether all that accuses a sender is that they heard nothing, while many lines failed. A fault of their downlink alone does that too.
+func (f *facts) mayOnlyBeDeaf() bool { return restsOnStall(f) && sendersRelayAcquitted(f) }

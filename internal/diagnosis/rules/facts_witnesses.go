@@ -327,6 +327,11 @@ func (f *facts) hitTogether(from string, least int) bool {
 
 func othersHitTogether(f *facts) bool { return f.hitTogether(f.From, 1) }
 
+// senderHitTogether: the sender, who is no witness of their own stream, lost another from the same second on as the viewer did.
+func senderHitTogether(f *facts) bool {
+	return f.anyOther(func(from string) bool { return f.concurrent(from) != nil && f.frozeTogether(from, by(f.From)).hit > 0 })
+}
+
 // severalLostAnotherSender: as those on one relay do when it fails, and its own senders with it.
 func severalLostAnotherSender(f *facts) bool {
 	return f.anyOther(func(from string) bool { return f.hitTogether(from, 2) })

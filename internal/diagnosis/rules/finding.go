@@ -53,7 +53,7 @@ func (f *finding) costliestEpisode(span clock.Span) (ms int64) {
 
 // hasMarksOfTwo reports whether it is undecided because two faults may have run into each other.
 func (f *finding) hasMarksOfTwo() bool {
-	return f.rule == ruleContested || f.rule.name == ruleOtherMarks.name
+	return f.rule == ruleContested || f.rule == ruleOwnLinkToo || f.rule.name == ruleOtherMarks.name
 }
 
 func (f *finding) senders() []string {
@@ -160,7 +160,24 @@ func (q *evaluation) overshadowed(f *finding, all []*finding) (ms int64) {
 			ms += min(s.Cost(f.span.Intersect(q.Span)), f.costliestEpisode(q.Span))
 		}
 	}
+	for _, o := range all {
+		if f.ranBeneath(o) {
+			ms += min(o.cost(q.Span), f.cost(q.Span))
+		}
+	}
 	return ms
+}
+
+// ranBeneath reports whether a fault of the viewer's link went on through an adjoining phase that is put down to the same sender's uplink.
+// The viewer then waited in the same queue, or lost more than the sender did and no less than their own fault takes.
+func (f *finding) ranBeneath(phase *finding) bool {
+	own, then := f.facts, phase.facts
+	if f.Cause != verdict.Downlink || phase.Cause != verdict.Uplink || then.Viewer != own.Viewer || !slices.Contains(f.senders(), then.From) {
+		return false
+	}
+	adjoins := f.span.Widen(firstMomentMs, firstMomentMs).Overlaps(phase.span) && f.span.Intersect(phase.span).Length() < firstMomentMs
+	lostMore := then.HarmPercent >= max(own.HarmPercent, then.sender.LossPercent+strayLossPercent)
+	return adjoins && (lostMore || viewerQueued(own) && viewerQueued(then))
 }
 
 // concerns reports whether a finding is an episode of the person, or of the room.
@@ -194,6 +211,9 @@ func (q *evaluation) concerns(f *finding) bool {
 	case verdict.Relay:
 		return f.Culprit == t.sender.Relay
 	case verdict.Inconclusive:
+		if f.rule == ruleNoTrace && nobodyGotItWhole(t) && senderMayHaveStalled(t) {
+			return true // One line that stood still is likelier than all of the viewers' lines.
+		}
 		// A sender whose own line is accused may be among the victims, though they lost nothing.
 		if troubleWasWidespread(t) && (t.audienceMayBeACohort(f.result) && (!senderQueued(t) && !blamesUplink(t) || !nobodyGotItWhole(t)) || f.rule == ruleEchoed && sendersLineWorked(t)) {
 			return false
@@ -234,6 +254,9 @@ func combine(findings []*finding) (faults []*finding) {
 			continue
 		}
 		fault := faults[i]
+		if fault.yieldsTo(f) {
+			fault.result, fault.facts, fault.group, fault.sign = f.result, f.facts, f.group, f.sign
+		}
 		fault.episodes = append(fault.episodes, f.episodes...)
 		if fault.relayUnproven() && f.Cause == verdict.Uplink {
 			fault.sign, fault.capped = f.sign, fault.capped || f.capped
@@ -246,6 +269,25 @@ func combine(findings []*finding) (faults []*finding) {
 	return faults
 }
 
+// yieldsTo reports whether a fault takes the result of another episode that joins it. What other rooms show is true of a person's line
+// or of a relay, whichever stream it is asked about. An episode that is dated a little differently may just miss it, so the costliest one decides.
+func (f *finding) yieldsTo(other *finding) bool {
+	accused, cost, own := other.facts.found, other.cost(clock.Always), f.costliestEpisode(clock.Always)
+	switch {
+	case f.Side == verdict.Inconclusive || f.Cause == verdict.Device:
+		return false
+	case other.Side != verdict.Inconclusive:
+		// Of a line that failed both ways, the way that cost far more is named.
+		return f.Cause == verdict.Downlink && other.Cause == verdict.Uplink && senderLostHeavily(other.facts) && cost > 2*own && other.sign != noSign
+	case f.Side == verdict.Relay:
+		return cost > own && (other.rule == ruleEchoed || f.rule != ruleRelayRooms && accused.Blame == f.Blame && (other.rule == ruleNoTrace || other.rule == ruleFewOnHealthyRelay))
+	case f.facts.acquitted(rival(f.facts)):
+		// A person's own reports date a fault more exactly than their audience's counts, which acquitted the relay.
+		return ownTicket(f.facts) && accused.rule == ruleRelayRooms && accused.Blame == rival(f.facts) && viewerLostOwnPackets(other.facts)
+	}
+	return cost > own && other.rule == ruleContested
+}
+
 // precedence says which of a fault's findings speaks for it.
 func (f *finding) precedence() int64 {
 	switch own := f.facts.Viewer != nil; {
@@ -255,7 +297,7 @@ func (f *finding) precedence() int64 {
 		return 0
 	case own:
 		return 2
-	case f.Side == verdict.Sender && f.facts.count(f.facts.From, anywhere).hit > 1:
+	case f.Side == verdict.Sender && f.facts.count(f.facts.From, anywhere).hit > 1 && !f.facts.mayOnlyBeDeaf():
 		// A link that failed both ways cost an audience more than it cost its owner.
 		return 3
 	}
@@ -281,6 +323,9 @@ func (f *finding) covers(other *finding) bool {
 		return false
 	case f.Side == verdict.Relay && f.facts.search.Person == "" && f.hitOthersAtAnotherTime(other):
 		// A room's list would blame this relay for as long as the next one failed.
+		return false
+	case f.facts.search.Person != "" && f.span.Intersect(other.span).Length() < firstMomentMs && other.cost(clock.Always) > 2*f.costliestEpisode(clock.Always):
+		// A fault does not settle a far worse episode that only borders on it.
 		return false
 	case other.rule == ruleFewerFrames && f.Side != verdict.Sender:
 		// No fault further on accounts for frames that were never made.

@@ -112,6 +112,12 @@ func nearRelaysRoomsWereInStep(f *facts) bool {
 	return beyondChance(rooms) || f.Outage && rooms.hit > episode.Several && rooms.atLeast(settledHitPercent)
 }
 
+// audienceWasInStep is the same for a sender's viewers, whose counts do not tell an outage of some from the partial loss of all.
+func audienceWasInStep(f *facts) bool {
+	rooms := f.otherRoomsOn(f.Link.Relay)
+	return rooms != nil && rooms.InStep > 1 && beyondChance(votes{rooms.InStep + 1, rooms.Rooms - rooms.InStep})
+}
+
 // nearRelayFailedManyRooms: about half of its other rooms were hit, and not only in a blip. A fifth will do if that outlasts private trouble.
 func nearRelayFailedManyRooms(f *facts) bool {
 	relay := f.nearRelay()
@@ -130,7 +136,7 @@ func nearRelaysRoomsSufferedAlike(f *facts) bool {
 	case blamesOffice(f):
 		return f.fifthAlike(relay) || f.troubledAlike(relay)
 	}
-	return !hasPeers(f) && (f.fifthAlike(relay) || viewersRelayUncleared(f) || blackout(f) && severalWentDarkAlike(f))
+	return !hasPeers(f) && (f.fifthAlike(relay) || viewersRelayUncleared(f) || oneOfTwoOtherRoomsHit(f) || blackout(f) && severalWentDarkAlike(f))
 }
 
 // nearRelaysRoomsMayYetConvict: reports are still coming, and those of its rooms that are in show trouble.
@@ -208,7 +214,7 @@ func unnamedRelayFits(f *facts) bool {
 		stopped := !sendersRelayServedOthers(f) && (sendersRelayFailedItsSenders(f) || f.Outage && !f.LossFirst)
 		return stopped || severalLostAnotherSender(f) || senderQueued(f) && !senderStarved(f) && severalPeersDelayed(f)
 	case blamesDownlink(f):
-		return othersHitTogether(f) || gotOtherSenders(f) && !viewerQueued(f) || nobodyGotItWhole(f) && !gotOtherSenders(f) && !senderUndelayed(f)
+		return othersHitTogether(f) || senderHitTogether(f) || gotOtherSenders(f) && !viewerQueued(f) || nobodyGotItWhole(f) && !gotOtherSenders(f) && !senderUndelayed(f)
 	}
 	return oneTrackStopped(f) && lostForLong(f) && (everybodyHit(f) || senderBackedOff(f))
 }
@@ -234,7 +240,7 @@ func queueIsTheViewers(f *facts) bool {
 	earlier := blamesSendersRelay(f) && senderOnOtherRelay(f)
 	switch {
 	case blamesUplink(f):
-		return f.Outage && viewersQueueStood(f) && !senderQueued(f) && !capShows(f)
+		return viewersQueueStood(f) && !senderQueued(f) && (f.Outage && !capShows(f) || f.Lossy && senderClean(f))
 	case !viewerKeptWaiting(f):
 		return false
 	case restsOnOtherRooms(f) && blamesViewersRelay(f) && blamedRelayFailedSomePeople(f) && (hasPeers(f) || blamedRelayFailedInPart(f)):

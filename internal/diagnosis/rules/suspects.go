@@ -27,6 +27,7 @@ var uplinkSuspect = suspect{part: sendersUplink, cleared: allOf(otherRoomsSuffer
 	{"senders-line-stood-still", ruleMayHaveStalled, anyRelay, unless(sendersLineMoved, anyOf(restsOnSenderAlone, blamesSendersRelayThatServed))},
 	{"sender-may-share-the-fault", ruleEitherEnd, downlink, hidden(troubleWasWidespread, not(viewersOwnWayFailed), sendersLineMayHaveHeldIt)},
 	{"sender-waited-too", ruleSenderTroubled, localRelay, seen(blamesOneStream, senderQueued, speechLost, severalHit, nobodyGotItWhole)},
+	{"sender-waited-on-a-healthy-relay", ruleMayHaveStalled, localRelay, seen(senderQueued, not(senderLostPackets), alone, nobodyGotItWhole, blamedRelayMostlyFine, cameLate)},
 	{"call-held-up", ruleHeldUp, localRelay, hidden(restsOnOneCall, anyOf(heldNotLost, allOf(lossUncounted, not(outage))))},
 
 	// Trouble that is too slight to accuse the uplink still cannot come from further on.
@@ -55,7 +56,7 @@ var uplinkSuspect = suspect{part: sendersUplink, cleared: allOf(otherRoomsSuffer
 var encoderSuspect = suspect{part: sendersDevice, cleared: lostMoreThanOneDeviceMakes, marks: []mark{
 	{"frames-never-made", ruleFewerFrames, anyRelay, seen(anyOf(allOf(senderStarved, anyOf(not(senderStrained), senderShortOfCPU)), senderMadeFewFrames))},
 	{"fewer-frames-for-all", ruleFewerFrames, downlink, seen(anyOf(allOf(senderMadeSlideshow, alone),
-		allOf(senderFramesFell, anyOf(nobodyGotItWhole, fewGotItWhole), anyOf(senderClean, not(viewersOwnWayFailed)))))},
+		allOf(senderFramesFell, not(bothEndsHeardNothing), anyOf(nobodyGotItWhole, fewGotItWhole), anyOf(senderClean, not(viewersOwnWayFailed)))))},
 	{"slowed-unprompted", ruleSlowSender, localRelay, seen(alone, anyOf(allOf(onlyPictureFroze, fromOwnReports, heldNotLost, senderMadeSomeFewerFrames),
 		allOf(senderSlowedUnprompted, anyOf(blamesOneStream, everybodyHit), not(blamedRelayTroubled))))},
 	{"all-that-was-made-came", ruleContested, failedRelay, seen(senderMadeFewerFrames, not(lostInTransit))},
@@ -110,7 +111,7 @@ var sendersRelaySuspect = suspect{part: sendersRelay, marks: []mark{
 	{"earlier-relay-failed", ruleContested, anyRelay | downlink, seen(not(blamesSendersRelay), senderOnOtherRelay, not(viewersOwnWayFailed), earlierRelayMayHaveFailed)},
 	{"track-between-relays", ruleBetweenRelays, localRelay, hidden(blamesOneStream, anyOf(oneTrackStopped, allOf(lossUncounted, speechOnly)), senderOnOtherRelay, seenOnOneRelayOnly)},
 	{"audience-on-a-failing-relay", ruleContested, audienceLinks, seen(atMostHalfGotItWhole, not(personHasOwnEpisode), senderAtSameRelay, sendersRelayNamed,
-		anyOf(sendersRelayHalfHit, nearRelaySinglesOut, allOf(not(senderReceivedWell), anyOf(sendersRelayFailedMeanwhile, sendersRelayTroubled))))},
+		anyOf(sendersRelayHalfHit, nearRelaySinglesOut, audienceWasInStep, oneOfTwoOtherRoomsHit, allOf(not(senderReceivedWell), anyOf(sendersRelayFailedMeanwhile, sendersRelayTroubled))))},
 	{"audience-of-one", ruleOnlyViewerHit, audienceLinks, hidden(ownTicket, not(personHasOwnEpisode), onlyViewerOnSendersRelay, not(otherRoomsClearSendersRelay))},
 }}
 
@@ -150,8 +151,10 @@ var downlinkSuspect = suspect{part: viewersDownlink, marks: []mark{
 	{"only-the-viewer-moved", ruleOneMoved, localRelay, seen(restsOnOneMove, not(blamesAbandonedRelay))},
 
 	// Many viewers can share one provider. Nobody gets a stream whole that never left its sender.
-	{"some-got-it-whole", ruleEchoed, senderSide, seen(restsOnAudience, anyOf(severalGotItWhole, troubleWasWidespread, sendersRelayAcquitted))},
-	{"viewers-share-the-fault", ruleEitherEnd, senderSide, seen(sendersRelayAcquitted, not(senderLostPackets), not(senderShortOfCPU), anyOf(bothEndsHeldUp, sendersPictureLeftAsUsual, viewersWereCutOff))},
+	{"some-got-it-whole", ruleEchoed, senderSide, seen(anyOf(allOf(restsOnStall, severalGotItWhole, lostForLong),
+		allOf(restsOnAudience, anyOf(severalGotItWhole, troubleWasWidespread, sendersRelayAcquitted))))},
+	{"hit-before-the-senders-fault", ruleSenderTroubled, senderSide, seen(not(fromOwnReports), sendersFaultCameAfterTheSpan)},
+	{"viewers-share-the-fault", ruleEitherEnd, senderSide, seen(sendersRelayAcquitted, not(senderLostPackets), anyOf(blamesUplink, not(senderShortOfCPU)), anyOf(bothEndsHeldUp, sendersPictureLeftAsUsual, viewersWereCutOff))},
 	{"most-yet-to-report", ruleSparedGathering, localRelay, hidden(mostOfRelayUnheard)},
 	{"spared-yet-to-report", ruleSparedUnheard, senderSide, hidden(restsOnAudience, sparedMayBeAwaited)},
 

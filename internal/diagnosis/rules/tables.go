@@ -33,6 +33,7 @@ var viewerTable = slices.Concat(
 			{"uplink-loss-repaired", all{frozeWithoutLoss, senderLostHeavily}, blame(sendersUplink), ruleUplink},
 			{"uplink-loss-denied", all{senderLostAsMuch, fewWitnessesClean}, blame(sendersUplink), ruleUplink},
 			{"uplink-loss-mild", all{senderLostPackets, senderLostNoLess, gotOtherSenders, nobodyGotItWhole}, blame(sendersUplink), ruleUplink},
+			{"uplink-loss-accounts-for-all", all{sendersLossAccountsForAll, nobodyGotItWhole}, blame(sendersUplink), ruleUplink},
 			{"uplink-delay", all{cameLateButWhole, onlySenderQueued}, blame(sendersUplink), ruleUplink},
 		}},
 		{all{noRelayNamed}, []row{
@@ -86,6 +87,7 @@ var audienceTable = slices.Concat(
 	table{{nil, []row{
 		{"audience-stream-withheld", all{oneTrackStopped, lostForLong, everybodyHit, senderSentIt}, blame(viewersRelay), ruleRelayStream},
 		{"audience-stream-stopped", all{oneTrackStopped, lostForLong, everybodyHit}, either(sendersUplink, sharedRelay), ruleSenderUnheard},
+		{"audience-frames-never-made", all{senderFramesCollapsed, senderClean, not(senderStrained), not(senderWentDeaf), fewGotItWhole}, blame(sendersDevice), ruleEncoder},
 		{"audience-top-layer", all{onlyPictureFroze, senderCutBack}, either(sendersUplink, viewersRelay), ruleLayerStopped},
 		{"audience-private", nil, blame(viewersDownlink), ruleAlone},
 	}}},
@@ -126,7 +128,7 @@ var upstream = table{
 		{"uplink-loss", all{senderLostPackets}, blame(sendersUplink), ruleUplink},
 		{"uplink-stalled", all{senderStalled, not(pointsAtViewersEnd), cameLate, anyOf(severalHit, onlyViewerHeardRelay), relayRanThroughStall}, blame(sendersUplink), ruleStalled},
 		{"uplink-held-up", all{senderMayHaveStalled, severalHit, nobodyGotItWhole, not(pointsAtViewersEnd), caughtUp, relayNeverPaused}, blame(sendersUplink), ruleHeldAtSender},
-		{"uplink-held-up-among-many", all{sendersRelayAcquitted, senderMayHaveStalled, nobodyGotItWhole, tooManyLostItForTheirOwnLines}, blame(sendersUplink), ruleHeldAtSender},
+		{"uplink-held-up-among-many", all{sendersRelayAcquitted, senderMayHaveStalled, not(oneTrackIntact), nobodyGotItWhole, tooManyLostItForTheirOwnLines}, blame(sendersUplink), ruleHeldAtSender},
 		{"uplink-unanswered", all{outage, not(senderClean), senderUnanswered, not(pointsAtViewersEnd), sendersRelayWorked}, blame(sendersUplink), ruleUplink},
 		{"uplink-unanswered-unbooked", all{outageUnbooked, senderUnanswered, peersAnswered}, blame(sendersUplink), ruleUplink},
 		{"encoder-cpu", all{encoderSaysCPU}, blame(sendersDevice), ruleEncoder},

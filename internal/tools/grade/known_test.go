@@ -3,11 +3,8 @@ package grade
 import (
 	"testing"
 
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/tools/sim/scenario"
 )
-
-// journal/timing.md says what was tried for those that still fail.
 
 func TestARelayThatFailsOneOfATinyRoomIsNotTakenForTheirDownlink(t *testing.T) {
 	holdOneRoom(t, "shared-partial", 9940013, 12)
@@ -26,11 +23,9 @@ func TestASmallestLayerBlamesNoRelayInReportsWithoutPackets(t *testing.T) {
 	holdWithout(t, "packets", "lowest-layer", 9950000)
 }
 
-// The viewer is alone on a relay that fails, which reports with no relay cannot show.
+// The only other person on the relay that fails is one of the senders whom the viewer lost.
 func TestALoneViewersRelayIsNotTakenForTheirDownlinkInReportsWithoutRelays(t *testing.T) {
-	if !knownbug.Expect(t, "no-relay-others-spared") {
-		holdWithout(t, "relay", "relay-blackout", 9961004)
-	}
+	holdWithout(t, "relay", "relay-blackout", 9961004)
 }
 
 // Eleven others on the relay were spared, so its other rooms are not read.
@@ -72,9 +67,6 @@ func TestTwoRelaysThatFailTogetherAreNotTakenForTheOneThatFeedsThem(t *testing.T
 }
 
 func TestAMembersOwnFaultIsNotPutDownToTheirCohort(t *testing.T) {
-	if knownbug.Expect(t, "on another fault") {
-		return
-	}
 	sheet, err := Seeds(t.Context(), Plan{Kinds: kindsOf(t, "provider"), FirstSeed: 2300017, Seeds: 1, FinalOnly: true, Incidents: true})
 	if err != nil {
 		t.Fatal(err)
@@ -93,9 +85,7 @@ func TestASendersCrashInAPauseHasAnIncident(t *testing.T) {
 
 // The relay fails the other end of a call and spares this one, and it has only two other rooms.
 func TestASenderIsToldOfARelayThatFailsOneOfTheirViewers(t *testing.T) {
-	if !knownbug.Expect(t, "No episode") {
-		holdOneRoom(t, "two-relays-hit-some", 3100063, 11)
-	}
+	holdOneRoom(t, "two-relays-hit-some", 3100063, 11)
 }
 
 func TestARelaysOutageWithinAProvidersLongerOneDoesNotTakeTheBlame(t *testing.T) {
@@ -104,9 +94,7 @@ func TestARelaysOutageWithinAProvidersLongerOneDoesNotTakeTheBlame(t *testing.T)
 
 // It takes nine rooms in ten there, and singles out too few on the two other relays.
 func TestAnUntaggedProviderThatFillsARelayOfASmallFleetIsNotTakenForIt(t *testing.T) {
-	if !knownbug.Expect(t, "senders-relay-other-rooms") {
-		holdRightOrInconclusive(t, oneRoomOf(t, "provider-fills-relay", 9995017, 9, scenario.Options{NoTags: true}), &Plan{FinalOnly: true})
-	}
+	holdRightOrInconclusive(t, oneRoomOf(t, "provider-fills-relay", 9995017, 9, scenario.Options{NoTags: true}), &Plan{FinalOnly: true})
 }
 
 func TestAQueueOnAMembersDownlinkDoesNotConvictTheirUplink(t *testing.T) {
@@ -119,7 +107,5 @@ func TestARelaysLossWithinAProvidersLongerOutageDoesNotTakeTheBlame(t *testing.T
 
 // The provider has most of that relay's people, and hardly any elsewhere.
 func TestAProviderThatSinglesPeopleOutOnOneRelayIsNotTakenForIt(t *testing.T) {
-	if !knownbug.Expect(t, "relay-other-rooms") {
-		holdRightOrInconclusive(t, kindsOf(t, "provider-fills-relay")[0].Build(771201, scenario.Options{}), &Plan{FinalOnly: true})
-	}
+	holdRightOrInconclusive(t, kindsOf(t, "provider-fills-relay")[0].Build(771201, scenario.Options{}), &Plan{FinalOnly: true})
 }
