@@ -126,6 +126,8 @@ type model struct {
 	shardDown bool
 	// rescued counts the reports that were saved over an allowance after they ended.
 	rescued int
+	// refusal is what an overloaded gateway says of itself.
+	refusal watermark.Condition
 	wideParts
 }
 
@@ -139,7 +141,7 @@ func newModelOfAge(age int64, seed uint64, allowance int64, kinds ...fault) *mod
 }
 
 func newModelOn(r *rig, age int64, seed uint64, allowance int64, kinds ...fault) *model {
-	m := &model{rig: r, allowance: allowance, kinds: kinds, faults: rand.New(rand.NewPCG(seed, 1))}
+	m := &model{rig: r, allowance: allowance, kinds: kinds, refusal: watermark.Refusing, faults: rand.New(rand.NewPCG(seed, 1))}
 	m.founding = len(r.shards)
 	for _, s := range m.shards {
 		s.do(command.KindStartRelays, &command.StartRelays{Relays: modelRelays})
@@ -225,7 +227,7 @@ func (m *model) beat(g *modelGateway, s *rigShard) {
 	case m.idles(g, s.id):
 		beat.Condition = watermark.Leaving
 	case g.fault == overload:
-		beat.Condition = watermark.Refusing
+		beat.Condition = m.refusal
 	}
 	result := s.do(command.KindHeartbeat, &beat)
 	q.toldAt, q.waiting, q.left = m.now, nil, beat.Condition == watermark.Leaving && !result.KeepBeating

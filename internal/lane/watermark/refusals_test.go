@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"example.com/freezeframe/internal/lane/watermark"
+	"example.com/freezeframe/internal/lib/knownbug"
 )
 
 // second runs the shard for a second, with some ms between its ticks.
@@ -55,6 +56,16 @@ func TestAClientOfAQuietGatewayKeepsItsAllowanceWhileTheShardIsSlow(t *testing.T
 
 func TestTwoOverloadedGatewaysDelayNoRoomOfAThird(t *testing.T) {
 	if stood := 60_000 - mostlyRefusing(gatewaysOwn); stood > 0 {
+		t.Errorf("the third's clock has stood for %d ms", stood)
+	}
+}
+
+// The shard is well, but the two gateways' links are so bad that their entries fail. The log is that of an overload which may be anybody's.
+func TestGatewaysThatCannotNameWhomTheyRefuseDelayNoRoomOfAThird(t *testing.T) {
+	if knownbug.Expect(t, "has stood for") {
+		return
+	}
+	if stood := 60_000 - mostlyRefusing(overload{watermark.Refusing, 250}); stood > 0 {
 		t.Errorf("the third's clock has stood for %d ms", stood)
 	}
 }

@@ -1,0 +1,17 @@
+# Overloaded gateways held up rooms whose clients they did not refuse
+
+**Found by** a comparison of the manual's promises with the contract.
+
+**How it showed.** Two edges on slow links kept a crowd waiting for three minutes, under an allowance of 20 s. A client crashed at a third edge that was well, and its room stayed provisional for all the 168 s until the overload ended. So did the room of a client that crashed at a shard's only edge.
+
+**Cause.** A shard could not tell its own overload from its gateways', nor whether a gateway had named all whom it refused. So it waited for everybody.
+
+**Fix.** A gateway says whether it names every session that it keeps waiting, and the shard sees from the spacing of its ticks whether its own log is slow. While it is sure who waits, its own clock runs, and a session that goes unnamed for its allowance and a lapse is no longer awaited. The two rooms are now held for 25 s and 146 s, and no report of the crowd is late. A newcomer whose first reports take over 2 s to be saved is named too, as its allowance used to run until it was refused.
+
+**Tests.** `TestTwoOverloadedGatewaysDelayNoRoomOfAThird`, `TestAFinalComesInTimeThoughItsShardsOnlyGatewayIsOverloaded` and `TestAnOverloadHoldsTheWatermarkForAnybodyWhoMayBeWaiting` in `internal/lane/watermark`. The first two now send the new condition. `TestAnOverloadedGatewayHoldsOnlyTheRoomsOfThoseWhomItRefuses` and `TestNothingIsLateBehindGatewaysThatRefuseByName` run real shards, and `TestASessionWhoseFirstReportsAreStuckOnTheWayIsNamed` a gateway.
+
+**Cost.** A client that stays away from an overloaded gateway for its allowance and another minute can be taken for one that has crashed.
+
+**What failed.** At first every session with a slow post was named. With 150 clients at an edge, the names never caught up, and that alone stopped the shard's clock. Only newcomers are named now: `TestSessionsThatPostAtASlowGatewayAreNotNamedForEachPost`.
+
+**What is left.** A gateway cannot name its clients while its entries fail, nor while over 100 are waiting to be named. The shard then waits for everybody as before, since any of them may be there. With links so slow that entries failed, the third edge's room was held for 97 s. `TestGatewaysThatCannotNameWhomTheyRefuseDelayNoRoomOfAThird` is expected to fail, and `TestAClientOfAQuietGatewayKeepsItsAllowanceWhileTheShardIsSlow` asks the opposite of the same log.
