@@ -107,6 +107,10 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [A final summary turned provisional again](final-summary-turns-provisional.md).
 - [A first final was refused as a far region fell silent](first-final-in-an-election.md).
 - [A straggler that met hung gateways was late](hung-gateways.md).
+- [Restarted nodes forgot hung gateways, and a cut-off node imagined them](hangs-forgotten-or-imagined.md).
+- [Overloaded gateways held up rooms whose clients they did not refuse](overload-holds-strangers.md).
+- [Every mail got 503 while any shard was down](mail-refused-by-another-shard.md).
+- [A signed-in agent's refusal took 2.3 s](sign-in-outside-the-wait.md).
 - [The reports behind a late one became late while its owner was down](late-behind-a-lost-owner.md).
 - [After four quiet minutes, the allowance ran while every edge was dead](quiet-cluster-forgets-edges.md).
 - [Beside a dead node, first finals between regions were refused](regions-one-dead-node.md).

@@ -12,7 +12,9 @@
 
 **What failed.** At first the count was remembered for 12 s. Two of the wide model's 200 seeds then had a late client: the first of three gateways came back while it was still waiting at the others. A count is now remembered for 12 s per gateway.
 
-I also gave the whole 12 s at any allowance. At 3 s that made the wait five times as long, and failed `TestAGatewaysFailureDelaysOnlyTheRoomsOfItsSessions`, which holds the other side of the conflict. That test is unchanged, and a gateway now adds at most twice the allowance. So the bug remains under an allowance of 6 s, and `TestAStragglerWithATinyAllowanceThatMeetsAHungGatewayIsNotLate` is expected to fail.
+I also gave the whole 12 s at any allowance. At 3 s that made the wait five times as long, and failed `TestAGatewaysFailureDelaysOnlyTheRoomsOfItsSessions`, which holds the other side of the conflict. A gateway then added at most twice the allowance, which left a straggler late under an allowance of 6 s. But a client loses the same time whatever its allowance is. Each gateway now adds the whole 12 s, unless the allowance is no longer than the 3 s that may run before any fault is noticed. `TestAStragglerWithATinyAllowanceThatMeetsAHungGatewayIsNotLate` shows that.
+
+A margin that is always long enough [is worse](../right-before-quick.md#a-straggler-at-a-hung-gateway).
 
 **Tests.** `TestAStragglerThatMeetsTwoHungGatewaysIsNotLate`, `TestAStragglerWithAShortAllowanceThatMeetsAHungGatewayIsNotLate` and `TestHungGatewaysAddOnlyWhatAClientCanLoseAtThem` in `internal/cluster/shard`, and `TestEveryNodeLearnsHowManyGatewaysHang` in `internal/cluster/wayin`. The first two had only a silent client, which nothing could tell from one that is simply late. They now have the hung gateways too.
 

@@ -8,7 +8,7 @@
 
 **Fix.** It lasts for 10 s, like a shared search, and each ticket's own deadline ends its wait. A verdict on an open room still waits for only a second.
 
-**Test.** `TestVerdictsDependOnTheReportsAlone` showed it, but only on a busy machine. No test forces it yet.
+**Test.** `TestVerdictsDependOnTheReportsAlone` showed it, but only on a busy machine. `TestALookUpOfIncidentsOutlastsAStallWhileItsTicketHasTime` forces it with a link that stalls for 1.3 s, and `TestAFinalWaitsForItsIncidentAsLongAsItsTicketCan` checks the ticket's own wait.
 
 **Cost.** None was measured.
 
