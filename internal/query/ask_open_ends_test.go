@@ -93,10 +93,15 @@ func TestATimeSinceWhichAllWasWellDoesNotSwallowTheTroubles(t *testing.T) {
 
 func TestATroubleSinceSomeTimeInUnknownWordsIsNotSetAside(t *testing.T) {
 	d := meeting{people: 5, senders: 1, seconds: 2500, noCameras: true, downlink: map[int]runs{1: {{300, 360}, {2400, 2410}}}}.service()
-	for _, onset := range []string{"20:52", "20:40"} {
-		v, err := d.Ask(t.Context(), "Nothing works since "+onset+". Room 1, meeting at 20:17.", "", query.Options{At: at(2460), Participant: "u-001"})
+	for _, text := range []string{
+		"Nothing works since 20:52. Room 1, meeting at 20:17.",
+		"Nothing works since 20:40. Room 1, meeting at 20:17.",
+		"The video hasn't been stable since 20:40. Room 1, meeting at 20:17.",
+		"Seit 20:40 kein Ton. Raum 1, Termin um 20:17.",
+	} {
+		v, err := d.Ask(t.Context(), text, "", query.Options{At: at(2460), Participant: "u-001"})
 		if err == nil && v.Start < at(2390) {
-			t.Errorf("since %s, it gets %+v", onset, v)
+			t.Errorf("%q gets %+v", text, v)
 		}
 	}
 }

@@ -23,8 +23,15 @@ func (m *message) takeOpenEnds() {
 
 // affirmsTrouble reports whether a clause tells of a trouble, and not of the time without one: "I haven't had a freeze", "the first freeze".
 func (m *message) affirmsTrouble(c extent) bool {
-	return m.troubleIn(c) >= 0 && !m.negated(c) && !slices.ContainsFunc(m.tokens[c.first:c.end], func(t token) bool {
-		return t.is(justNow) || strings.HasPrefix(t.key, "first") || slices.Contains([]string{"havent", "hasnt", "hadnt", "no", "without"}, t.key)
+	return m.troubleIn(c) >= 0 && !m.saysNo(c) && !slices.ContainsFunc(m.tokens[c.first:c.end], func(t token) bool {
+		return t.is(justNow) || strings.HasPrefix(t.key, "first")
+	})
+}
+
+// saysNo reports whether a clause denies what it tells of, with "not" or in another way.
+func (m *message) saysNo(c extent) bool {
+	return m.negated(c) || slices.ContainsFunc(m.tokens[c.first:c.end], func(t token) bool {
+		return slices.Contains([]string{"havent", "hasnt", "hadnt", "no", "without"}, t.key)
 	})
 }
 

@@ -67,26 +67,33 @@ func (l *listing) leavesADay() bool {
 // Only one of which it says that all was well is left out.
 func (l *listing) unusedSpans(o *option) (spans []Span) {
 	m := l.text
-	cleared := func(e extent) bool { return m.hasKind(m.clauseOf(e), well) || m.prev(e.first).key == "not" }
+	cleared := func(e extent) bool {
+		return m.hasKind(m.clauseOf(e), well) && !m.saysNo(m.clauseOf(e)) || m.prev(e.first).key == "not"
+	}
 	for _, d := range m.days {
 		if !slices.Contains(o.days, d) && !d.vague() && !m.tokens[d.first].name && !cleared(d.extent) {
 			spans = append(spans, l.onDay(o, d)...)
 		}
 	}
-	for _, other := range l.asides {
-		// "It hasn't been fine since 20:40" clears nothing.
-		if other.maybeOnset && m.negated(m.clauseOf(other.extent)) || (other.role > roleAside || other.maybeOnset) && !cleared(other.extent) {
-			spans = append(spans, l.spans(&other, l.stays, false)...)
-			if other.maybeOnset {
-				onset := *other.moment
-				other.moment, onset.goesOn = &onset, true
-				spans = append(spans, l.spans(&other, l.stays, false)...)
-			}
+	var onward []Span
+	for i := range l.asides {
+		if other := &l.asides[i]; (other.role > roleAside || other.maybeOnset) && !cleared(other.extent) {
+			spans, onward = append(spans, l.spans(other, l.stays, false)...), append(onward, l.sinceOnset(other)...)
 		}
 	}
-	return slices.DeleteFunc(spans, func(s Span) bool {
+	return append(slices.DeleteFunc(spans, func(s Span) bool {
 		return slices.ContainsFunc(l.spansStated, func(stated Span) bool { return stated.Overlaps(s.Span) })
-	})
+	}), onward...)
+}
+
+// sinceOnset returns the time since an option, if a trouble may have begun then. That is no other reading if the likeliest one lies within it.
+func (l *listing) sinceOnset(o *option) []Span {
+	if !o.maybeOnset || len(l.spansStated) == 0 {
+		return nil
+	}
+	since, onset := *o, *o.moment
+	since.moment, onset.goesOn = &onset, true
+	return slices.DeleteFunc(l.spans(&since, l.stays, false), func(s Span) bool { return s.Overlaps(l.spansStated[0].Span) })
 }
 
 // partsFromTrouble returns an unread word of the time's clause, by which the time is that of something else than the trouble.
