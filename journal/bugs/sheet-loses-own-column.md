@@ -11,3 +11,5 @@
 **Test.** `TestARefreshKeepsTheAgentsOwnColumnBehindItsAnswers`, `TestTheHeaderIsFoundAboveAnyTicketsAndBelowAnyTitle`.
 
 **Cost.** None.
+
+**What failed.** That fix was one more guess, and the next independent test lost cells in three other layouts, such as an export with its own `verdict,reply,incident`. Now a doubled heading is ours only if all our columns stand side by side, or if its twin stands before them. The sheet is otherwise refused with that heading's name. `TestARefreshTakesNoColumnOfTheAgentsThatHasTheHeadingOfOneOfItsOwn` tries each heading in each place.

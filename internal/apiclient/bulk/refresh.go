@@ -30,11 +30,14 @@ func (s *Sheet) earlierColumns() ([]int, error) {
 	if !slices.ContainsFunc(s.header, func(heading string) bool { return isOurs(heading) && heading != "verdict" }) {
 		return nil, nil
 	}
-	first, own := slices.IndexFunc(s.header, isOurs), slices.Repeat([]int{-1}, len(answerColumns))
-	// The sheet may have a "reply" or an "incident" of its own on either side of ours, so the first from our first column on counts.
-	for column, heading := range s.header {
-		if i := slices.Index(answerColumns, heading); i >= 0 && (own[i] < first || isOurs(heading)) {
-			own[i] = column
+	own, err := s.placeAnswerColumns()
+	if err != nil {
+		return nil, err
+	}
+	first := len(s.header)
+	for i, column := range own {
+		if column >= 0 && isOurs(answerColumns[i]) {
+			first = min(first, column)
 		}
 	}
 	for _, column := range own {
@@ -43,6 +46,51 @@ func (s *Sheet) earlierColumns() ([]int, error) {
 		}
 	}
 	return own, nil
+}
+
+// placeAnswerColumns finds answerColumns by their headings. The agent may have a column with the heading of one of them.
+// Ours is then known only if all ours still stand side by side, or if the other stands before the first of them.
+func (s *Sheet) placeAnswerColumns() (own []int, err error) {
+	present := slices.DeleteFunc(slices.Clone(answerColumns), func(heading string) bool { return !slices.Contains(s.header, heading) })
+	run, first := onlyRun(s.header, present), slices.Index(s.header, present[0])
+	for _, heading := range answerColumns {
+		var all, behind []int
+		for column := range s.header {
+			if s.header[column] == heading {
+				all = append(all, column)
+			}
+			if s.header[column] == heading && column >= first {
+				behind = append(behind, column)
+			}
+		}
+		switch {
+		case len(all) <= 1:
+			own = append(own, slices.Index(s.header, heading))
+		case run >= 0:
+			own = append(own, run+slices.Index(present, heading))
+		case len(behind) == 1:
+			own = append(own, behind[0])
+		default:
+			return nil, fmt.Errorf("there are two columns %q: rename your own, so that a refresh leaves it alone", heading)
+		}
+	}
+	return own, nil
+}
+
+// onlyRun returns where some headings stand side by side. It is -1 unless they do so once, with no twin just outside either end.
+func onlyRun(header, run []string) int {
+	found := -1
+	for start := range len(header) - len(run) + 1 {
+		end := start + len(run)
+		if !slices.Equal(header[start:end], run) {
+			continue
+		}
+		if found >= 0 || start > 0 && header[start-1] == run[0] || end < len(header) && header[end] == header[end-1] {
+			return -1
+		}
+		found = start
+	}
+	return found
 }
 
 // takeEarlierAnswers moves an earlier run's columns out of the rows, wherever they stand.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -165,5 +166,22 @@ func TestARefreshKeepsTheAgentsOwnColumnBehindItsAnswers(t *testing.T) {
 	text := "Description," + strings.Join(answerColumns, ",") + ",incident\nIt froze,First.,,,,,,,,INC-7\n"
 	if got := runOn(t, text, &saying{sentence: "Second."}, firstRun); !strings.Contains(got, "INC-7") || strings.Contains(got, "First.") {
 		t.Errorf("it became %q", got)
+	}
+}
+
+func TestARefreshTakesNoColumnOfTheAgentsThatHasTheHeadingOfOneOfItsOwn(t *testing.T) {
+	for _, heading := range answerColumns {
+		for place := range len(answerColumns) + 1 {
+			s := &Sheet{header: slices.Insert(slices.Clone(answerColumns), place, heading)}
+			own, err := s.earlierColumns()
+			beside := place == 0 && heading != answerColumns[0] || place == len(answerColumns) && heading != answerColumns[place-1]
+			if slices.Contains(own, place) || beside && err != nil {
+				t.Errorf("with the agent's in place %d of %v, ours are %v: %v", place, s.header, own, err)
+			}
+		}
+	}
+	s := &Sheet{header: slices.Concat(answerColumns[:3], answerColumns)}
+	if own, err := s.earlierColumns(); err != nil || slices.Min(own) != 3 {
+		t.Errorf("in %v, ours are %v: %v", s.header, own, err)
 	}
 }
