@@ -22,14 +22,21 @@ func (d *Service) nameCohort(ctx context.Context, h *hearing, v *verdict.Verdict
 	episode := clock.Span{From: v.Start, To: v.End}
 	near := episode.Widen(incident.LullMs, incident.LullMs)
 	asking := taggedSessions(h.first.Accounts, h.participant, near)
-	if len(asking) == 0 || v.Side == verdict.Inconclusive && !h.wasHit(episode) {
+	if len(asking) == 0 {
+		return nil
+	}
+	// An undecided episode may be their audience's. It is then their cohort's only if that lost what its members sent, and they did too.
+	onlySent := v.Side == verdict.Inconclusive && !h.hadTrouble(episode, inReceiving)
+	if onlySent && !h.hadTrouble(episode, inSending) {
 		return nil
 	}
 	found, err := d.incidents.IncidentsAt(ctx, incident.Cohorts, episode)
 	if err != nil {
 		return err
 	}
-	found = slices.DeleteFunc(slices.Clone(found), func(i incident.Incident) bool { return !slices.ContainsFunc(asking, i.Has) || !i.Span().Overlaps(near) })
+	found = slices.DeleteFunc(slices.Clone(found), func(i incident.Incident) bool {
+		return !slices.ContainsFunc(asking, i.Has) || !i.Span().Overlaps(near) || onlySent && i.Cause != verdict.Uplink
+	})
 	slices.SortFunc(found, incident.Newest)
 	blamed, own := asking, v.Side == verdict.Inconclusive || v.Culprit == h.participant
 	if len(found) > 0 && !own {
@@ -48,8 +55,17 @@ func (d *Service) nameCohort(ctx context.Context, h *hearing, v *verdict.Verdict
 	return nil
 }
 
-// wasHit reports whether the person who asks was in trouble as a viewer for much of an episode. It may be their audience's.
-func (h *hearing) wasHit(episode clock.Span) bool {
+func inReceiving(layout *report.Layout, row *report.Row) bool {
+	sign, _ := relaysign.Of(layout, row)
+	return sign == relayvote.Hit || sign == relayvote.Dark
+}
+
+func inSending(layout *report.Layout, row *report.Row) bool {
+	return relaysign.SendingFlags(layout, row).Troubled()
+}
+
+// hadTrouble reports whether the reports of the person who asks show some trouble for much of an episode.
+func (h *hearing) hadTrouble(episode clock.Span, shows func(*report.Layout, *report.Row) bool) bool {
 	var row report.Row
 	var troubledMs int64
 	for _, a := range h.first.Accounts {
@@ -57,7 +73,7 @@ func (h *hearing) wasHit(episode clock.Span) bool {
 			if a.Session.Participant != h.participant || !episode.Contains(r.At.End) || row.Decode(r.Bytes, r.Layout.Columns) != nil {
 				continue
 			}
-			if sign, _ := relaysign.Of(r.Layout, &row); sign == relayvote.Hit || sign == relayvote.Dark {
+			if shows(r.Layout, &row) {
 				troubledMs += row.Duration()
 			}
 		}

@@ -51,8 +51,9 @@ func Find(scope Scope, ask Ask) (*Finding, error) {
 		}
 		return a, err
 	}
+	earlier := map[Trial]int{}
 	for q := (Question{Scope: scope}); len(q.Without) < mostCohorts; {
-		faults, unproven, err := convictOne(q, counting)
+		faults, unproven, err := convictOne(q, counting, earlier)
 		if err != nil {
 			return nil, err
 		}
@@ -66,12 +67,14 @@ func Find(scope Scope, ask Ask) (*Finding, error) {
 			break
 		}
 		q.Senders = true
+		clear(earlier)
 	}
 	return found, nil
 }
 
 // convictOne returns the faults of the cohort that best explains who was hit, or else the runs that are unproven.
-func convictOne(q Question, ask Ask) (_ []Fault, unproven []Trial, _ error) {
+// It notes in earlier how many members were hit in each trial that was proven, for the rounds that follow.
+func convictOne(q Question, ask Ask, earlier map[Trial]int) (_ []Fault, unproven []Trial, _ error) {
 	accused, err := suspects(q, ask)
 	if len(accused) == 0 {
 		return nil, nil, err
@@ -85,7 +88,11 @@ func convictOne(q Question, ask Ask) (_ []Fault, unproven []Trial, _ error) {
 	}
 	var convicted []conviction
 	for i, s := range accused {
-		if c, guilty := try(s.Trial, &answer.Turnouts[i]); guilty {
+		c, guilty := try(s.Trial, &answer.Turnouts[i])
+		if guilty {
+			earlier[s.Trial] = c.Affected
+		}
+		if guilty || c.stillStands(earlier[s.Trial]) {
 			c.Sequel = c.Harm&Dark != 0 && !s.sudden
 			if q.Senders {
 				c.Harm |= Sending
@@ -102,6 +109,12 @@ func convictOne(q Question, ask Ask) (_ []Fault, unproven []Trial, _ error) {
 		return cmp.Or(cmp.Compare(b.claim(), a.claim()), cmp.Compare(a.Compared, b.Compared), cmp.Compare(a.ID, b.ID))
 	})
 	return runsOf(slices.DeleteFunc(convicted, func(c conviction) bool { return c.ID != best.ID })), nil, nil
+}
+
+// stillStands reports whether a trial that an earlier round proved, with so many members hit, holds without the cohorts convicted since.
+// Those explain nothing of it if next to none of its victims were theirs. They were only its spared witnesses, whose word still counts.
+func (c *conviction) stillStands(affectedThen int) bool {
+	return affectedThen > 0 && c.weight > 0 && 100*c.Affected >= (100-privatePercent)*affectedThen
 }
 
 // claim ranks convictions. Tags can have nearly the same members, and one person's private trouble should not decide between them.
