@@ -7,11 +7,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	counted "example.com/freezeframe/internal/tools/load/tally"
@@ -92,10 +92,27 @@ func (t *trial) playAll(ctx context.Context, script func(*meter) error, audience
 	return m, all.Wait()
 }
 
-// confine holds all the nodes together to the last few cores of the machine.
+// lastCores names the last few of the allowed cores, as taskset reads them.
+func lastCores(allowed []uint64, cores int) string {
+	var names []string
+	for _, core := range allowed[max(0, len(allowed)-cores):] {
+		names = append(names, strconv.FormatUint(core, 10))
+	}
+	return strings.Join(names, ",")
+}
+
+// confine holds all the nodes together to the last few of the cores that the trial was given.
 func (t *trial) confine(ctx context.Context, cores int) error {
+	self, err := procfs.Self()
+	if err != nil {
+		return err
+	}
+	status, err := self.NewStatus()
+	if err != nil {
+		return err
+	}
+	list := lastCores(status.CpusAllowedList, cores)
 	for _, node := range t.cluster.Nodes {
-		list := fmt.Sprint(runtime.NumCPU()-cores, "-", runtime.NumCPU()-1)
 		if text, err := exec.CommandContext(ctx, "taskset", "--all-tasks", "--pid", "--cpu-list", list, strconv.Itoa(node.PID())).CombinedOutput(); err != nil {
 			return fmt.Errorf("taskset: %w: %s", err, text)
 		}
