@@ -21,6 +21,11 @@ import (
 const (
 	// mostShareBytes bounds a share on a large machine. Larger seals would only lengthen the replay after a restart.
 	mostShareBytes = 768 << 20
+	// A shorter period between seals than the usual 30 s needs that much less. If reports come faster than they are sealed, each
+	// seal is larger than the last until the share is full. So a share of many periods saves no more, and memory would grow for as long.
+	shareBytesPerSecond = mostShareBytes / 30.0
+	// leastShareBytes has the largest command in its last quarter.
+	leastShareBytes = 128 << 20
 	// largeCommandBytes is some hundreds of sessions. No other command but reports is so long in usual work.
 	largeCommandBytes = 64 << 10
 	// catchUpWithin is how long a follower rests at a Cut for the checkpoint before it. After that it cuts later, and codes its own blocks.
@@ -38,7 +43,11 @@ type Budget struct {
 // NewBudget returns the budget of a node that may use so many bytes in all. Sessions, caches and the collector need the rest.
 func NewBudget(memory int64) *Budget { return &Budget{bytes: memory / 3} }
 
-func (b *Budget) share() int64 { return min(b.bytes/max(1, b.copies.Load()), mostShareBytes) }
+// share is the memory that this copy has for unsealed reports.
+func (s *Shard) share() int64 {
+	budget, needed := s.opt.Budget, int64(s.opt.SealEvery.Seconds()*shareBytesPerSecond)
+	return min(budget.bytes/max(1, budget.copies.Load()), max(needed, leastShareBytes), mostShareBytes)
+}
 
 // addUnsealed counts bytes of the log that stay in memory until the next seal is written.
 func (s *Shard) addUnsealed(bytes int) {
@@ -49,7 +58,7 @@ func (s *Shard) addUnsealed(bytes int) {
 // addPostings counts the memory of a registration.
 func (s *Shard) addPostings(bytes int) {
 	s.addUnsealed(bytes)
-	if bytes > 0 && s.sealer.unsealed.Load() > s.opt.Budget.share() {
+	if bytes > 0 && s.sealer.unsealed.Load() > s.share() {
 		s.opt.Budget.overdrawn.Store(s)
 	}
 }
@@ -57,7 +66,7 @@ func (s *Shard) addPostings(bytes int) {
 // awaitsSeal reports whether a copy is overdrawn, and will soon be no longer. One that cannot seal must not stop the others.
 func (b *Budget) awaitsSeal() bool {
 	s := b.overdrawn.Load()
-	if s != nil && s.sealer.unsealed.Load() > b.share() && s.closing.Err() == nil && !s.sealer.failing.Load() {
+	if s != nil && s.sealer.unsealed.Load() > s.share() && s.closing.Err() == nil && !s.sealer.failing.Load() {
 		return true
 	}
 	b.overdrawn.CompareAndSwap(s, nil)
@@ -73,7 +82,7 @@ func (s *Shard) addWindows(l *lane.Lane, mostBytes int) {
 		return
 	}
 	s.changed.mostWindowBytes += mostBytes
-	if int64(s.changed.mostWindowBytes) > s.opt.Budget.share()/2 {
+	if int64(s.changed.mostWindowBytes) > s.share()/2 {
 		s.addUnsealed(l.WeighWindows())
 	}
 }
@@ -81,7 +90,7 @@ func (s *Shard) addWindows(l *lane.Lane, mostBytes int) {
 // Admits makes the shard a multiraft.Paced.
 func (s *Shard) Admits(entry []byte) bool {
 	if command.HasReports(entry) {
-		return s.sealer.unsealed.Load() < s.opt.Budget.share()/4*3
+		return s.sealer.unsealed.Load() < s.share()/4*3
 	}
 	return len(entry) < largeCommandBytes || !s.opt.Budget.awaitsSeal()
 }
@@ -95,7 +104,7 @@ func (s *Shard) Ready() bool {
 	switch {
 	case !sealer.busy.Load(), sealer.failed.Load() != nil: // the next tick returns the failure
 		return true
-	case sealer.unsealed.Load() > s.opt.Budget.share():
+	case sealer.unsealed.Load() > s.share():
 		return false
 	case s.changed.order == nil, sealer.failing.Load(), time.Since(s.changed.orderedAt) > catchUpWithin:
 		return true
