@@ -12,6 +12,7 @@ import (
 
 // measureDistance is called every few ticks.
 func (n *Node) measureDistance() {
+	n.config.Server.SetStarved(n.strain.starved())
 	var farthest time.Duration
 	view := n.view.Load()
 	for number := range view.groups {

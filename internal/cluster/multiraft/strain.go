@@ -59,6 +59,8 @@ func (s *strain) note(due time.Time) {
 	tickDelay.Set(delay.Seconds())
 }
 
+func (s *strain) starved() bool { return s.delay.Load() > int64(bearableDelay) }
+
 // heardAfter notes how many ticks a leader was silent for, before it was heard again.
 func (s *strain) heardAfter(ticks int) {
 	if lapse := int32(min(ticks, maxLapseTicks) * forgetTicks); ticks >= lapseTicks && ticks < leaderlessTicks && lapse > s.lapse.Load() {

@@ -253,7 +253,7 @@ func (l *link) run(client *Client) error {
 			return err
 		}
 		if f.kind == kindEcho && f.id == 0 {
-			l.echoReturned()
+			l.echoReturned(len(f.body) > 0 || client.config.Local.isStarved())
 			c.socket.far.Store(client.RoundTrip(l.addr) > 0)
 		}
 		if f.kind == kindReply || f.kind == kindFailure || f.kind == kindEcho {

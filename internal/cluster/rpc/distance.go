@@ -14,6 +14,9 @@ import (
 //
 // A connection that is in use sends an echo now and then, which the server's reader returns at once. The round trip is the least of
 // the last few. Queues, pauses and a shortage of CPU only ever add to an echo's time, so the least is that of the network alone.
+//
+// A shortage of CPU can outlast any number of echoes. To take it for distance would make it worse, since far nodes poll each other more
+// and code their own blocks. So while the node at either end is starved, an echo can bring a peer nearer, but not take it farther.
 
 const (
 	// sameSite is the round trip below which a peer counts as no distance away. The waits for work have that much to spare.
@@ -82,11 +85,14 @@ func (d *distances) to(addr string) distance {
 }
 
 // note takes in an echo, and reports whether the peer has returned enough of them for their least to be trusted.
-func (d *distances) note(addr string, took time.Duration) (enough bool) {
+func (d *distances) note(addr string, took time.Duration, starved bool) (enough bool) {
 	const leastEchoes = 3
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	earlier := d.peers[addr].echoes
+	if starved && len(earlier) > 0 {
+		took = min(took, slices.Min(earlier))
+	}
 	peer := distance{echoes: slices.Concat(earlier[max(0, len(earlier)+1-echoesKept):], []time.Duration{took}), heardAt: time.Now()}
 	if least := slices.Min(peer.echoes); least >= sameSite {
 		peer.roundTrip = min(least, longestRoundTrip)
@@ -117,12 +123,26 @@ func (l *link) echo() {
 	}
 }
 
-func (l *link) echoReturned() {
+// SetStarved says whether this node is short of CPU.
+func (s *Server) SetStarved(starved bool) { s.starved.Store(starved) }
+
+// isStarved is false of an edge, which has no server.
+func (s *Server) isStarved() bool { return s != nil && s.starved.Load() }
+
+// appendEcho gives an echo a body of one byte if the node that returns it is starved.
+func (s *Server) appendEcho(body []byte) []byte {
+	if s.isStarved() {
+		return append(body, 1)
+	}
+	return body
+}
+
+func (l *link) echoReturned(starved bool) {
 	sent := l.echoSent.Swap(nil)
 	if sent == nil {
 		return
 	}
-	enough := l.distances.note(l.addr, time.Since(*sent))
+	enough := l.distances.note(l.addr, time.Since(*sent), starved)
 	if !enough {
 		l.echo()
 	}

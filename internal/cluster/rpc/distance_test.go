@@ -27,13 +27,46 @@ func TestARoundTripIsTheLeastOfTheLastEchoes(t *testing.T) {
 		} {
 			time.Sleep(step.after)
 			for range step.echoes {
-				c.distances.note(step.addr, step.took)
+				c.distances.note(step.addr, step.took, false)
 			}
 			if got := c.RoundTrip(step.addr); got != step.want || c.Farthest() != step.farthest {
 				t.Errorf("after %s the round trip is %v, and the farthest %v", step.what, got, c.Farthest())
 			}
 		}
 	})
+}
+
+// The echo is dated a second back, as if it had waited so long for a core. Replies come in order, so it is back before the call.
+func TestAShortageOfCPUAtEitherEndIsNotTakenForDistance(t *testing.T) {
+	for _, starved := range []string{"neither", "caller", "peer"} {
+		self, peer := listen(t, oldSecret), listen(t, oldSecret)
+		self.SetStarved(starved == "caller")
+		peer.SetStarved(starved == "peer")
+		c := client(t, ClientConfig{Local: self})
+		l := c.link(linkKey{peer.Addr(), direct, Small})
+		must(l.call(t.Context(), kindCall, "echo", nil))
+		c.distances.note(peer.Addr(), time.Millisecond, false)
+		var farthest time.Duration
+		for range 5 * echoesKept {
+			l.echoSent.Store(new(time.Now().Add(-time.Second)))
+			l.out.signal(kindEcho, 0)
+			must(l.call(t.Context(), kindCall, "echo", nil))
+			farthest = max(farthest, c.Farthest())
+		}
+		if (farthest > 0) != (starved == "neither") {
+			t.Errorf("with %s starved, the round trip came to %v", starved, farthest)
+		}
+	}
+}
+
+func TestAStarvedPeerIsStillFoundToBeFarOrNearer(t *testing.T) {
+	c := &Client{distances: distances{peers: map[string]distance{}}}
+	for _, took := range []time.Duration{250 * time.Millisecond, 80 * time.Millisecond} {
+		c.distances.note("a", took, true)
+		if got := c.RoundTrip("a"); got != took {
+			t.Errorf("after an echo of %v the round trip is %v", took, got)
+		}
+	}
 }
 
 // One-way messages go over a connection even to the process itself. Replies come in order, so an echo would be back before the call.

@@ -58,6 +58,7 @@ type Server struct {
 	streaming atomic.Int32
 	finishing atomic.Bool
 	old       oldClients
+	starved   atomic.Bool
 
 	// ownClient dials the far ends of tunnels. It is nil until detours are allowed.
 	ownClient atomic.Pointer[Client]
@@ -210,7 +211,7 @@ func (s *Server) serve(c *conn) {
 		case kindCall, kindPatient:
 			in.start(f)
 		case kindEcho:
-			in.out.signal(kindEcho, f.id)
+			_ = in.out.add(0, kindEcho, f.id, "", s.appendEcho) // A full queue may lose it.
 		case kindCancel:
 			in.cancel(f.id)
 		case kindMessage:
