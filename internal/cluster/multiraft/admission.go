@@ -3,6 +3,7 @@ package multiraft
 import (
 	"bytes"
 	"math"
+	"slices"
 	"time"
 
 	"example.com/freezeframe/internal/cluster/placement"
@@ -11,6 +12,10 @@ import (
 
 // A leader lets into its log only what its machine can apply soon, because a read waits behind all of it.
 // A command that finds no room waits its turn here. Refused at once, it would come again and again, and the copies would fill the network.
+//
+// Bulky commands, which are reports, wait in one line, and all others in a second. Each line has a window of its own, and small commands
+// need none. Senders of reports slow down when they are refused, and senders of registrations do not. So if they shared a line or a
+// window, a storm of joins would keep it full, and next to no report would get in until the storm had ended.
 
 const (
 	// applyWithin is how long a committed command should wait for the machine.
@@ -31,9 +36,26 @@ type queued struct {
 	since   time.Time
 }
 
+// line is a kind of command that waits apart from the other.
+type line int
+
+const (
+	plainLine line = iota
+	bulkyLine
+	lineCount
+)
+
+func isSmall(command []byte, l line) bool { return len(command) <= smallBytes && l == plainLine }
+
+// admitted is an entry that takes a part of its line's window until it is applied.
+type admitted struct {
+	index uint64
+	size  int64
+}
+
 // admission is a leader's queue, and what it knows of its own speed.
 type admission struct {
-	queue []queued
+	lines [lineCount][]queued
 	bytes int
 	// applied and busy are the bytes that the machine has lately applied, and the seconds that this took, waits for a core included.
 	applied, busy float64
@@ -66,11 +88,24 @@ func (a *admission) window() int64 {
 	return min(a.uncommitted+max(int64(a.applied/a.busy*applyWithin.Seconds()), leastWindow), backlogBytes)
 }
 
+// taken is how much of a line's window is in use. What earlier leaders have left unapplied counts against every line.
+func (g *Group) taken(l line) int64 {
+	bytes := g.log.BytesAfter(g.apply.index) - g.log.BytesAfter(max(g.apply.index, g.lead.start))
+	g.lead.admitted[l] = slices.DeleteFunc(g.lead.admitted[l], func(e admitted) bool { return e.index <= g.apply.index })
+	for _, e := range g.lead.admitted[l] {
+		bytes += e.size
+	}
+	return bytes
+}
+
 // hasRoom reports whether a command may go into the log now.
-func (g *Group) hasRoom(command []byte) bool {
-	own, bestFollower := g.node.strain.narrow(g.admission.window()), int64(bestFollowerFactor*backlogBytes)
-	if g.isSmall(command) {
-		own, bestFollower = 2*backlogBytes, 2*bestFollower
+func (g *Group) hasRoom(command []byte, l line) bool {
+	own, bestFollower := int64(backlogBytes), int64(bestFollowerFactor*backlogBytes)
+	switch {
+	case isSmall(command, l):
+		own, bestFollower = 2*own, 2*bestFollower
+	case g.taken(l) > g.node.strain.narrow(g.admission.window()):
+		return false
 	}
 	return g.log.BytesAfter(g.apply.index) <= own && g.node.wal.Backlog() <= diskBacklogBytes && g.machineAdmits(command) &&
 		(g.lead.bestFollower == 0 || g.log.BytesAfter(g.lead.bestFollower) <= bestFollower)
@@ -78,16 +113,26 @@ func (g *Group) hasRoom(command []byte) bool {
 
 // admit appends a leader's command, or queues it.
 func (g *Group) admit(c queued) error {
-	a, size := &g.admission, len(c.command)
+	a, size, l := &g.admission, len(c.command), g.lineOf(c.command)
 	switch {
-	case (len(a.queue) == 0 || g.isSmall(c.command)) && g.hasRoom(c.command):
-		return g.append(c)
+	case (len(a.lines[l]) == 0 || isSmall(c.command, l)) && g.hasRoom(c.command, l):
+		return g.letIn(c, l)
 	case a.bytes+size+smallBytes > queueBytes:
 		return g.overloaded()
 	}
 	c.command, c.since = bytes.Clone(c.command), time.Now()
-	a.queue, a.bytes = append(a.queue, c), a.bytes+size+smallBytes
+	a.lines[l], a.bytes = append(a.lines[l], c), a.bytes+size+smallBytes
 	return nil
+}
+
+// letIn appends a command for which there is room.
+func (g *Group) letIn(c queued, l line) error {
+	lead := g.lead
+	err := g.append(c)
+	if err == nil && !isSmall(c.command, l) {
+		lead.admitted[l] = append(lead.admitted[l], admitted{g.last().index, int64(len(c.command))})
+	}
+	return err
 }
 
 func (g *Group) overloaded() error {
@@ -97,19 +142,25 @@ func (g *Group) overloaded() error {
 
 // serveQueue appends the commands for which there is room now, and refuses those that cannot wait any longer.
 func (g *Group) serveQueue() {
-	for a := &g.admission; len(a.queue) > 0; {
-		c := a.queue[0]
+	for l := range lineCount {
+		g.serveLine(l)
+	}
+}
+
+func (g *Group) serveLine(l line) {
+	for a := &g.admission; len(a.lines[l]) > 0; {
+		c := a.lines[l][0]
 		err := g.mayPropose()
 		switch {
 		case err != nil:
-		case g.hasRoom(c.command):
-			err = g.append(c)
+		case g.hasRoom(c.command, l):
+			err = g.letIn(c, l)
 		case time.Since(c.since) > queueWithin:
 			err = g.overloaded()
 		default:
 			return
 		}
-		a.queue[0], a.queue, a.bytes = queued{}, a.queue[1:], a.bytes-len(c.command)-smallBytes
+		a.lines[l][0], a.lines[l], a.bytes = queued{}, a.lines[l][1:], a.bytes-len(c.command)-smallBytes
 		if err != nil {
 			c.answer(nil, err)
 		}

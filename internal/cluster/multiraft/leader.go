@@ -35,6 +35,8 @@ type leading struct {
 	tickAt int
 	// trailing are appends that wait to be committed. See trails.
 	trailing []message
+	// admitted has, by line, the entries that may not be applied yet.
+	admitted [lineCount][]admitted
 }
 
 // standing is how well a follower could lead.

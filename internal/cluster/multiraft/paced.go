@@ -28,9 +28,11 @@ func (g *Group) machineAdmits(command []byte) bool {
 	return !paced || machine.Admits(command)
 }
 
-func (g *Group) isSmall(command []byte) bool {
-	machine, paced := g.apply.machine.(Paced)
-	return len(command) <= smallBytes && (!paced || !machine.Bulky(command))
+func (g *Group) lineOf(command []byte) line {
+	if machine, paced := g.apply.machine.(Paced); paced && machine.Bulky(command) {
+		return bulkyLine
+	}
+	return plainLine
 }
 
 func isReady(m Machine) bool {
