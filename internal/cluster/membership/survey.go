@@ -14,6 +14,9 @@ const (
 	surveyEvery = 5 * time.Second
 	// unevenFor is how long load must have been uneven before anything moves because of it.
 	unevenFor = 30 * time.Second
+	// Meanwhile the whole load must have stayed within a factor of steadyWithin. The rates are means that fade slowly, so in an
+	// outage they show a load that is no longer there, and after it a backlog. A handover would then only stop writes once more.
+	steadyWithin = 1.5
 	// Between regions, a handover stops a shard's writes for a second, and a move is paid traffic. So a cluster that spans them
 	// counts as idle below leastFarLoad bytes a second on the mean node. That is some 50,000 reports, or a quarter of a core.
 	leastFarLoad = 4 << 20
@@ -24,8 +27,9 @@ type survey struct {
 	at    time.Time
 	nodes []*dispatch.Description
 	load  placement.Load
-	// evenAt is when load was last seen to be even.
-	evenAt time.Time
+	// since is when load was last seen to be even or unsteady, and mean is what the mean node had then.
+	since time.Time
+	mean  float64
 }
 
 func (s *survey) refresh(ctx context.Context, route *dispatch.Client, spansRegions bool) {
@@ -34,16 +38,22 @@ func (s *survey) refresh(ctx context.Context, route *dispatch.Client, spansRegio
 		return
 	}
 	s.at, s.nodes = time.Now(), route.Describe(ctx, m)
-	s.load = dispatch.LoadOf(m, s.nodes)
-	if _, mean := m.NodeLoads(s.load); spansRegions && mean < leastFarLoad {
+	s.weigh(m, dispatch.LoadOf(m, s.nodes), spansRegions)
+}
+
+func (s *survey) weigh(m *placement.Map, load placement.Load, spansRegions bool) {
+	s.load = load
+	_, mean := m.NodeLoads(load)
+	if spansRegions && mean < leastFarLoad {
 		clear(s.load)
 	}
-	if s.evenAt.IsZero() || !m.Uneven(s.load, s.uneven()) {
-		s.evenAt = s.at
+	steady := max(mean, s.mean) <= steadyWithin*min(mean, s.mean)
+	if s.since.IsZero() || !steady || !m.Uneven(s.load, s.uneven()) {
+		s.since, s.mean = s.at, mean
 	}
 }
 
-func (s *survey) uneven() bool { return s.at.Sub(s.evenAt) >= unevenFor }
+func (s *survey) uneven() bool { return s.at.Sub(s.since) >= unevenFor }
 
 func (s *survey) inform(facts *placement.Facts, m *placement.Map) {
 	facts.Load, facts.Uneven = s.load, s.uneven()
