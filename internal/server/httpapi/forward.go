@@ -24,8 +24,12 @@ type ruling struct {
 	Status  verdict.Status
 }
 
-// answerTicket sends a ticket's verdict, wherever that is heard.
 func (s *Server) answerTicket(w http.ResponseWriter, c *call, t *ticket) error {
+	return s.ticketRefusals.pace(c.Context(), func() error { return s.sendVerdict(w, c, t) })
+}
+
+// sendVerdict sends a ticket's verdict, wherever that is heard.
+func (s *Server) sendVerdict(w http.ResponseWriter, c *call, t *ticket) error {
 	send := func(r *ruling) error {
 		countVerdict(r.Side, r.Status)
 		return compressed(w, c, func(w http.ResponseWriter) error {

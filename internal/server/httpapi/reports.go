@@ -94,14 +94,7 @@ func laneKey(at command.Address) string {
 }
 
 func (s *Server) saveReports(w http.ResponseWriter, c *call) error {
-	err := s.savePost(w, c)
-	switch {
-	case err == nil:
-		s.refusals.saved()
-	case apierr.Is(err, apierr.Overloaded):
-		s.refusals.hold(c.Context())
-	}
-	return err
+	return s.postRefusals.pace(c.Context(), func() error { return s.savePost(w, c) })
 }
 
 func (s *Server) savePost(w http.ResponseWriter, c *call) error {

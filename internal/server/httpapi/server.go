@@ -108,11 +108,10 @@ type Config struct {
 // Server is an http.Handler for all routes.
 type Server struct {
 	Config
-	service  *query.Service
-	mux      *http.ServeMux
-	gates    gates
-	refusals *refusalPacer
-	senders  senders
+	service *query.Service
+	mux     *http.ServeMux
+	gates   gates
+	senders senders
 	// Registrations have a budget of their own, so that no flood of reports keeps people from joining.
 	bodies, rosters bodyBudget
 	indexing        indexBudget
@@ -120,12 +119,15 @@ type Server struct {
 	registered      registered
 	memory          *query.Memory
 	finals          *finals
+
+	postRefusals, ticketRefusals *refusalPacer
 }
 
 // New returns a Server, which must be closed.
 func New(config Config) *Server {
 	config.TicketWait = cmp.Or(config.TicketWait, DefaultTicketWait)
-	s := &Server{Config: config, service: query.New(config.Rooms, config.Now), gates: newGates(), refusals: newRefusalPacer(), finals: newFinals(config.Rooms)}
+	s := &Server{Config: config, service: query.New(config.Rooms, config.Now), gates: newGates(), finals: newFinals(config.Rooms)}
+	s.postRefusals, s.ticketRefusals = newRefusalPacer(), newRefusalPacer()
 	s.mux, s.memory = s.newMux(), query.NewMemory(query.DefaultMemory)
 	return s
 }
