@@ -224,19 +224,27 @@ func (c *Client) next(message []byte) (_ []byte, finished bool, err error) {
 		return nil, false, errSilent
 	case c.box.Ready(c.box.Pace()):
 		// The question comes first: on a slow line, an exchange that waited for the reports would be of no use.
-		return c.box.Append(c.askTime(message, now), c.ended, now.steady), false, nil
+		return c.box.Append(c.askTime(message, c.silenceAhead(), now), c.ended, now.steady), false, nil
 	case c.box.Ready(1) && len(c.time.exchanges) == report.MaxExchanges:
 		return message, false, nil // the question can wait, and go with the reports that are gathered
 	}
-	return c.askTime(message, now), false, nil
+	return c.askTime(message, 0, now), false, nil
+}
+
+// silenceAhead is for how long reports may be gathered after the message that is due. It runs under Client.mu.
+func (c *Client) silenceAhead() time.Duration {
+	if c.box.UntilTurn(c.stats.Made-1) > 0 {
+		return 0
+	}
+	return time.Duration(c.box.Pace()-1) * time.Second
 }
 
 // askTime appends a question for the time, if one is due. It runs under Client.mu.
-func (c *Client) askTime(message []byte, now instant) []byte {
+func (c *Client) askTime(message []byte, silence time.Duration, now instant) []byte {
 	if !c.box.Open() {
 		return message
 	}
-	return c.askTimeIfDue(message, now)
+	return c.askTimeIfDue(message, silence, now)
 }
 
 // askTimeForBacklog asks before the Welcome if reports wait that have no exchange, so that they can get one. It runs under Client.mu.
@@ -244,11 +252,11 @@ func (c *Client) askTimeForBacklog(message []byte) []byte {
 	if len(c.time.exchanges) > 0 || c.box.Len() == 0 {
 		return message
 	}
-	return c.askTimeIfDue(message, c.now())
+	return c.askTimeIfDue(message, 0, c.now())
 }
 
-func (c *Client) askTimeIfDue(message []byte, now instant) []byte {
-	due := c.time.ask(now)
+func (c *Client) askTimeIfDue(message []byte, silence time.Duration, now instant) []byte {
+	due := c.time.askBefore(silence, now)
 	if !due {
 		return message
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"testing"
+	"time"
 
 	"example.com/freezeframe/report"
 )
@@ -9,7 +10,8 @@ import (
 // The two clocks still agree, so only the next exchange shows the slew. That goes with a message of ten gathered reports.
 func TestASlewOfBothClocksMisplacesNoReportByASecond(t *testing.T) {
 	const slew, ahead, pace = 83, 2000, 10
-	for begins := range 3 * pace {
+	for scene := range 3 * pace * pace {
+		begins, phase := scene/pace, scene%pace
 		d := newDevice()
 		for range report.MaxExchanges {
 			d.exchange(20)
@@ -25,7 +27,7 @@ func TestASlewOfBothClocksMisplacesNoReportByASecond(t *testing.T) {
 			for _, e := range d.report().Clock {
 				worst = max(worst, ahead+moved-(e.Server-e.Sent))
 			}
-			if seq%pace == 0 && d.ask(d.now) {
+			if seq%pace == phase && d.askBefore((pace-1)*time.Second, d.now) {
 				d.answer(d.now.wall, d.now.wall+ahead+moved, d.now)
 			}
 		}

@@ -116,9 +116,12 @@ func (k *timekeeper) farOff() bool {
 }
 
 // ask says whether an exchange is due, and if so opens it.
-func (k *timekeeper) ask(now instant) bool {
+func (k *timekeeper) ask(now instant) bool { return k.askBefore(0, now) }
+
+// askBefore is ask for a message that a silence may follow, in which the exchanges would grow too old.
+func (k *timekeeper) askBefore(silence time.Duration, now instant) bool {
 	k.observe(now)
-	gap := calmGap
+	gap := max(calmGap-silence, eagerGap)
 	if len(k.exchanges) < report.MaxExchanges {
 		gap = eagerGap
 	}

@@ -43,7 +43,12 @@ func (d *Desk) complaintIn(ctx context.Context, e *entry, ticket Ticket) (grieva
 	// The queue must remember the ticket until its floor has passed all that has been read.
 	e.Updated = later(e.Updated, lastWords)
 	g.mayGoOn = ticket.Unfinished && d.Vendor.Now().Sub(lastWords) < chatPatience
-	g.dealtWith = g.written.Before(e.Floor)
+	known := g.written
+	if ticket.Unfinished {
+		// The vendor may tell of these words only once the chat has fallen quiet.
+		known = quietFrom(known, messages)
+	}
+	g.dealtWith = known.Before(e.Floor)
 	if g.dealtWith || e.Floor.IsZero() || e.Doubt || len(e.Told) > 0 {
 		return g, nil
 	}
@@ -67,13 +72,16 @@ func messagesOf(ctx context.Context, ticket Ticket, created time.Time) (messages
 	return messages, err
 }
 
-// sittingOf joins the messages around the first that tells of a trouble, or else around the very first.
-// Their time is that of the first which counts back from when it was written, as "just now" does, or else of that one.
+// sittingOf joins the messages around the first that tells of a trouble, or else that gives a time, or else around the very first.
+// Their time is that of the first from there on which counts back from when it was written, as "just now" does, or else of that one.
 func sittingOf(subject string, messages []Message) (text string, written time.Time) {
 	first := slices.IndexFunc(messages, func(m Message) bool { return topicOf(subject+"\n"+m.Text) == trouble })
-	written = messages[max(first, 0)].At
+	if first < 0 {
+		first = max(slices.IndexFunc(messages, givesTime), 0)
+	}
+	written = messages[first].At
 	sitting := slices.DeleteFunc(slices.Clone(messages), func(m Message) bool { return m.At.Sub(written).Abs() > oneSitting })
-	if i := slices.IndexFunc(sitting, countsBack); i >= 0 {
+	if i := slices.IndexFunc(sitting, func(m Message) bool { return !m.At.Before(written) && countsBack(m) }); i >= 0 {
 		written = sitting[i].At
 	}
 	var lines []string
@@ -81,6 +89,21 @@ func sittingOf(subject string, messages []Message) (text string, written time.Ti
 		lines = append(lines, m.Text)
 	}
 	return strings.Join(lines, "\n"), written
+}
+
+// quietFrom returns the time of the last message that follows the one at some time with no long pause between.
+func quietFrom(at time.Time, messages []Message) time.Time {
+	for _, m := range messages {
+		if m.At.Sub(at) < chatPatience {
+			at = later(at, m.At)
+		}
+	}
+	return at
+}
+
+func givesTime(m Message) bool {
+	ticket, err := ticketparse.Parse(m.Text)
+	return err == nil && ticket.GivesTime()
 }
 
 func countsBack(m Message) bool {

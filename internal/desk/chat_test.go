@@ -95,12 +95,46 @@ func TestAComplaintAtTheEndOfALongChatGetsItsNote(t *testing.T) {
 	})
 }
 
+func TestAChatIsReadWhereItGivesATimeIfItNamesNoKnownTrouble(t *testing.T) {
+	const words = "The webinar stopped at 17:10."
+	forEachVendor(t, func(r *rig) {
+		r.judge = func(t apiclient.Ticket) (*verdict.Verdict, error) {
+			return needsTheComplaint(apiclient.Ticket{Text: strings.Replace(t.Text, words, complaint.Body, 1)})
+		}
+		r.pass(time.Second)
+		id := r.submit(desktest.Ticket{Customer: anna, Messaging: true, Body: "Hello?"})
+		r.pass(8 * time.Minute)
+		r.Reply(id, words)
+		r.pass(20 * time.Minute)
+		r.expect(id, "the viewer")
+	})
+}
+
+func TestAComplaintGetsItsNoteThoughItsChatIsNotQuietForHours(t *testing.T) {
+	withRig(t, "zendesk", func(r *rig) {
+		r.judge = needsTheComplaint
+		r.start()
+		id := r.submit(desktest.Ticket{Customer: anna, Messaging: true, Body: "Hello?"})
+		r.pass(2 * time.Hour)
+		r.Reply(id, complaint.Body)
+		for range 15 {
+			r.submit(complaint)
+			r.pass(8 * time.Minute)
+			r.Reply(id, "Anybody?")
+		}
+		r.pass(20 * time.Minute)
+		r.expect(id, "the viewer")
+	})
+}
+
 func TestJustNowCountsFromTheMessageThatSaysIt(t *testing.T) {
 	forEachVendor(t, func(r *rig) {
 		r.judge = func(apiclient.Ticket) (*verdict.Verdict, error) { return found(verdict.Viewer, verdict.Final), nil }
 		r.pass(time.Second)
-		id := r.File(desktest.Ticket{Customer: anna, Messaging: true, Body: "My video keeps freezing."})
-		r.pass(4 * time.Minute)
+		id := r.File(desktest.Ticket{Customer: anna, Messaging: true, Body: "Great demo just now!"})
+		r.pass(time.Minute)
+		r.Reply(id, "My video keeps freezing.")
+		r.pass(3 * time.Minute)
 		said := r.Now().UnixMilli()
 		r.Reply(id, "It did so just now.")
 		r.pass(10 * time.Minute)

@@ -16,4 +16,6 @@
 
 **What failed.** With `OnDelete`, an upgrade would restart nothing. I first built a policy on the deletion of pods, with the set as its parameter, which would also have held a roll during which a node fails. In the test, which reinstalls the chart first, it let a second node be stopped. Kubernetes' issue 130887 says that an API server loses track of a built-in kind of parameter once a policy has been made anew. I did not prove that this was the cause, but a stale parameter could as well hold every roll for good.
 
-**What is left.** A node that fails during a roll is a second fault, and shards then wait until one of the two is back. Before Kubernetes 1.30 only `helm upgrade` is guarded.
+An independent test then found that the policy refused the rollback of a bad upgrade, which replaces only the broken node. That is now let through.
+
+**What is left.** Helm has applied the other objects by the time that a rollback is refused, and the refusal says how to finish it. A node that fails during a roll is a second fault, and shards then wait until one of the two is back. Before Kubernetes 1.30 only `helm upgrade` is guarded.

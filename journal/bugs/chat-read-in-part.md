@@ -12,4 +12,4 @@
 
 **Cost.** Each sweep takes one more call for every hundred tickets that were updated. A chat with no note is read again after each update.
 
-**What failed, or is left.** The event `messaging_ticket.message_added` would bring such a note sooner, but it needs another subscription and can be lost, so the sweep is needed in any case.
+**What failed, or is left.** An independent test of the fix found three more. I had let "Great demo just now!" date a later complaint. A complaint in unknown words was not read after a greeting, so the first message with a time now stands in. And one in a chat that never fell quiet for an hour counted as dealt with. `TestAChatIsReadWhereItGivesATimeIfItNamesNoKnownTrouble` and `TestAComplaintGetsItsNoteThoughItsChatIsNotQuietForHours` show the last two. The event `messaging_ticket.message_added` would bring such a note sooner, but it needs another subscription and can be lost, so the sweep is needed in any case.

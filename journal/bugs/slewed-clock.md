@@ -15,6 +15,8 @@
 **The second fix.** Where the steady clock is slewed too, only the next exchange shows it, which could be 30 s away. On a real cluster, nine rooms lost their host for a second, each at another point of one listener's slew. She got the right side in three, `viewer` in two, "No episode" in two and `inconclusive` in two.
 The clients now ask every 9 s, so with each message of gathered reports. All nine were then right, and at most 0.8 s off.
 
-**Its test.** `TestASlewOfBothClocksMisplacesNoReportByASecond`. The test that had been expected to fail demanded 266 ms, which takes an exchange every second and so would end all gathering. No promise names that figure, so the new one is looser in its bound, and tries every phase.
+**Its test.** `TestASlewOfBothClocksMisplacesNoReportByASecond`. The test that had been expected to fail demanded 266 ms, which takes an exchange every second and so would end all gathering. No promise names that figure, so the new one is looser in its bound.
 
 **Its cost.** A crowded edge writes to each client every 10 s, where it did every 30 s. [The cost of the bug fixes](../cost-of-the-bug-fixes.md) includes it.
+
+**What failed.** At first only a message that came 9 s after the last question asked again. A turn just after an eager question was thus skipped, and an independent test got 6 to 8 wrong finals in 100 rooms. My test had tried every start of the slew, but only the best phase of the turns. A message on its turn now counts the silence that will follow it. `fresh_time.test.ts` tries each phase.

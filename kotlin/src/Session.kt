@@ -71,7 +71,7 @@ class Session(private val options: Options) {
         }
         if (flaw != null) return tell(Problem("app", flaw, fatal = true))
         courier.connect()
-        stash?.deliver(courier.token)
+        stash?.deliver()
         Loop.workers.execute {
             runCatching(::readUntilClosed).onFailure { Loop.post { tell(Problem("app", "the stats cannot be read: $it", fatal = true)) } }
         }
@@ -119,7 +119,7 @@ class Session(private val options: Options) {
         courier.stop()
         val stored = store(deliverable)
         stash?.release()
-        if (stored) stash?.deliver(courier.token) else outbox.dropAll()
+        if (stored) stash?.deliver() else outbox.dropAll()
         result.complete(outbox.counts)
     }
 

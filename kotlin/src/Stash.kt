@@ -53,8 +53,8 @@ internal class Stash(private val directory: File, private val options: Options, 
         inUse -= own.name
     }
 
-    /** Sends what sessions that have ended left behind. The [present] token seconds one of the same person that has expired. */
-    fun deliver(present: String) {
+    /** Sends what sessions that have ended left behind. A [present] token that has just saved seconds one that has expired. */
+    fun deliver(present: String? = null) {
         val files = directory.listFiles().orEmpty().filter { it.name.endsWith(SUFFIX) }.sortedByDescending { it.lastModified() }
         for ((newer, file) in files.withIndex()) {
             when {
@@ -65,14 +65,14 @@ internal class Stash(private val directory: File, private val options: Options, 
         }
     }
 
-    private fun read(file: File, present: String): Delivery = with(ByteReader(unzipped(file))) {
+    private fun read(file: File, present: String?): Delivery = with(ByteReader(unzipped(file))) {
         val token = text()
         val urls = list { text() }
         if (urls.isEmpty() || urls.any { streamUrl(it) == null }) throw IOException("the addresses are malformed")
         val outbox = Outbox(Int.MAX_VALUE, list { uvarint()..uvarint() })
         list { Encoded(uvarint(), uvarint(), sized(), sized()) }.forEach(outbox::add)
         // The present token goes only to the present addresses.
-        val seconded = Options(options.urls, "$token.$present", tls = options.tls)
+        val seconded = present?.let { Options(options.urls, "$token.$it", tls = options.tls) }
         Delivery(file, Options(urls, token, tls = options.tls), seconded, outbox)
     }
 
@@ -81,8 +81,9 @@ internal class Stash(private val directory: File, private val options: Options, 
         onProblem("dropped the stored reports in ${file.name}: $why")
     }
 
-    private inner class Delivery(private val file: File, route: Options, private var seconded: Options?, private val outbox: Outbox) {
+    private inner class Delivery(private val file: File, route: Options, private val seconded: Options?, private val outbox: Outbox) {
         private var courier = courierFor(route)
+        private var alone = true
         private val deadline = Loop.after(DELIVERY_MS, ::end)
 
         fun start() {
@@ -100,14 +101,13 @@ internal class Stash(private val directory: File, private val options: Options, 
 
         private fun failed(problem: Problem) {
             if (!problem.fatal) return
-            val next = seconded?.takeIf { problem.code == "unauthorized" }
-            if (next == null) {
+            if (!alone || problem.code != "unauthorized") {
                 discard(file, problem.message)
                 return end()
             }
-            // A session cannot second itself, so its own file waits for the next one.
-            if (file == own) return end()
-            seconded = null
+            // Without a token that is known to be good, the file waits for the next ack.
+            val next = seconded ?: return end()
+            alone = false
             courier.stop()
             courier = courierFor(next)
             courier.connect()

@@ -87,7 +87,8 @@ internal class Stream(
     /** Sends what is due. Healthy reports wait for the server's pace, unless hurried. */
     fun send(hurry: Boolean) {
         if (!welcomed || ended) return
-        val due = urgent || hurry || outbox.waiting >= pace || (outbox.counts.made + phase) % pace == 0L
+        val turn = (outbox.counts.made + phase) % pace == 0L
+        val due = urgent || hurry || outbox.waiting >= pace || turn
         if (due) writeItems()
         urgent = due && outbox.waiting > 0
         if (due) {
@@ -100,7 +101,7 @@ internal class Stream(
             outbox.gatherer.alarm = false
         }
         // A question for the time can go with the reports that are gathered.
-        if (due || !time.settled) transmit()
+        if (due || !time.settled) transmit(if (turn && message.size() > 0) (pace - 1) * INTERVAL_MS else 0)
     }
 
     fun close() {
@@ -149,8 +150,8 @@ internal class Stream(
         }
     }
 
-    private fun transmit() {
-        time.ask()?.let { message.frame(ASK_TIME, it) }
+    private fun transmit(silenceMs: Long = 0) {
+        time.ask(silenceMs)?.let { message.frame(ASK_TIME, it) }
         if (message.size() > 0) socket.send(message.toByteArray())
         message.reset()
     }

@@ -68,10 +68,11 @@ internal class Timekeeper(private val clock: Clock = Clock()) {
         lastEnd = interval.end
     }
 
-    /** Opens an exchange if one is due, and returns its number for [answer]. */
-    fun ask(): Long? {
+    /** Opens an exchange if one is due, and returns its number for [answer]. No message may follow for [silenceMs]. */
+    fun ask(silenceMs: Long = 0): Long? {
         read()
-        if (steady - lastAsked < if (settled) CALM_GAP_MS else EAGER_GAP_MS) return null
+        val sinceLast = steady - lastAsked
+        if (sinceLast < EAGER_GAP_MS || (settled && sinceLast + silenceMs < CALM_GAP_MS)) return null
         lastAsked = steady
         questions = (questions + wall).takeLast(OPEN_QUESTIONS)
         return wall

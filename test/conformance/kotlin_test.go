@@ -213,10 +213,13 @@ func TestStoredReportsWhoseTokenHasExpiredAreSecondedByTheNextSession(t *testing
 	expired := &wire.Frame{Kind: wire.Refusal, Action: wire.Stop, Code: "unauthorized"}
 	s.with(func() { s.refuse = func(hello) *wire.Frame { return expired } })
 
-	// The next session's own token is refused, so all that is saved is the earlier one's.
-	other := (&server{refuse: refuseIf(expired, func(h hello) bool { return h.token != "earlier.next" })}).listen(t)
+	// The next session's first token has expired too. This server can save only one session, so it refuses the pair as well.
+	other := (&server{refuse: refuseIf(expired, func(h hello) bool { return h.token != "renewed" })}).listen(t)
 	next := deliver(t, roomy, "next", other.urls, "UNSENT_DIR="+dir)
-	other.until("the stored reports", func() bool { return other.saved[0] && other.saved[1] && other.saved[2] })
+	other.until("the pair of tokens", func() bool {
+		return slices.ContainsFunc(other.hellos, func(h hello) bool { return h.token == "earlier.renewed" })
+	})
+	next.await("problem stored dropped the stored reports")
 	next.kill()
 	s.with(func() {
 		if slices.ContainsFunc(s.hellos, func(h hello) bool { return h.token != "earlier" }) {

@@ -169,6 +169,10 @@ func restore(k *kubelet) {
 func upgradeWithANodeDown(k *kubelet) {
 	upgrade := "helm upgrade" + chart + "--reset-then-reuse-values --set "
 	k.sh(upgrade + "nodes.image=$IMAGE-next --wait")
+	// An upgrade whose first node cannot start is rolled back with no more ado.
+	k.sh(upgrade + `nodes.nodeSelector.no=where
+		kubectl wait --timeout 5m --for jsonpath={.status.updatedReplicas}=1 statefulset/freezeframe-node
+		helm rollback freezeframe --wait`)
 	// With every machine cordoned, the pod that replaces the first node has nowhere to run.
 	k.sh(`kubectl get nodes -o name | xargs kubectl cordon
 		kubectl delete pod freezeframe-node-0
@@ -177,7 +181,8 @@ func upgradeWithANodeDown(k *kubelet) {
 	before := k.sh(others)
 	k.sh(upgrade + "edges.maxReplicas=30")
 	const restart = "kubectl rollout restart statefulset/freezeframe-node"
-	const accept = "kubectl -n default annotate --overwrite statefulset freezeframe-node freezeframe/repair=2"
+	const accept = "kubectl -n default annotate --overwrite statefulset freezeframe-node freezeframe/repair=4"
+	k.sh(strings.Replace(accept, "=4", "=2", 1)) // An earlier repair lets nothing through.
 	for _, roll := range []string{upgrade + "nodes.image=$IMAGE", "helm rollback freezeframe 1", restart} {
 		k.wantOutput("! "+roll, "not all nodes are ready.*"+accept)
 	}

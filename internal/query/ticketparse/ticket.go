@@ -149,6 +149,11 @@ func (t *Ticket) Terse() bool {
 	return !t.quotes && t.When.untimed == "" && !slices.ContainsFunc(t.When.source.tokens, func(t token) bool { return t.meaning != nil && !t.used && !t.is(at, on, in, from, roomLabel, alsoName) })
 }
 
+// GivesTime reports whether the ticket has a time of day, or one that counts back.
+func (t *Ticket) GivesTime() bool {
+	return slices.ContainsFunc(t.When.options, func(o option) bool { return o.relative || len(o.minutes) > 0 })
+}
+
 // CountsBack returns words such as "5 minutes ago" that need the time of day at which the ticket was written, or "".
 func (t *Ticket) CountsBack() string {
 	if i := slices.IndexFunc(t.When.options, func(o option) bool { return o.relative }); i >= 0 && t.When.sent == nil {

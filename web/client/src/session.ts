@@ -109,6 +109,7 @@ export class Session {
         renewToken,
         onError: (code, message, fatal) => this.tell({ code, message, fatal }),
         onProgress: () => {
+          this.stash.proven();
           this.storeIfHidden();
           if (this.ended && this.outbox.empty) this.drained?.();
         },

@@ -67,6 +67,7 @@ export class Stash {
   private readonly storage?: Store;
   private own?: string;
   private present?: Route;
+  private readonly unproven: (() => void)[] = [];
   private readonly couriers = new Map<string, Courier>();
 
   constructor(
@@ -117,6 +118,11 @@ export class Stash {
     }
   }
 
+  /** Hears that the present session's token has saved something. */
+  proven(): void {
+    for (const resume of this.unproven.splice(0)) resume();
+  }
+
   /** Leaves all entries to the next session, which may have begun already. */
   release(): void {
     delivering.delete(this);
@@ -154,10 +160,14 @@ export class Stash {
       return courier.run();
     };
     // The present token seconds one of the same person that has expired. It goes only to the present addresses.
-    const second = () => {
+    // It may itself be waiting for its renewal, so its refusal counts only once that very token has saved something.
+    const second = async () => {
       const { present } = this;
-      const wanted = present && refusal === "unauthorized" && this.couriers.has(key);
-      return wanted ? carry(present.urls, `${token}.${present.token}`) : undefined;
+      for (let tried; present && refusal === "unauthorized" && this.couriers.has(key) && tried !== present.token;) {
+        await carry(present.urls, `${token}.${(tried = present.token)}`);
+        if (outbox.empty) return;
+        await new Promise<void>((resume) => this.unproven.push(resume));
+      }
     };
     const done = () => this.couriers.delete(key) && this.remove(key, !outbox.empty || partial);
     carry(urls, token).then(second).then(done, done);

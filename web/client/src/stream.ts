@@ -95,7 +95,8 @@ export class Stream {
     const { gatherer } = outbox;
     const { correction } = this.time;
     if (correction) outbox.date(correction);
-    const due = this.urgent || outbox.waiting >= channel.pace || gatherer.isTurn(outbox.counts.made, channel.pace);
+    const turn = gatherer.isTurn(outbox.counts.made, channel.pace);
+    const due = this.urgent || outbox.waiting >= channel.pace || turn;
     if (due && outbox.waiting && !outbox.flying.length) this.watch(channel.ackDelayMs + SILENCE_MS);
     for (let item; due && outbox.flying.length < WINDOW && (item = outbox.take());) {
       if (encoder.size > (channel.acked ? MESSAGE_BYTES : FIRST_MESSAGE_BYTES)) this.socket.send(encoder.finish());
@@ -111,7 +112,7 @@ export class Stream {
       gatherer.alarm = false;
     }
     // A question for the time can go with the reports that are gathered.
-    if (due || !this.time.settled) this.transmit(encoder);
+    if (due || !this.time.settled) this.transmit(encoder, turn && encoder.size ? (channel.pace - 1) * INTERVAL_MS : 0);
     this.writing = false;
   }
 
@@ -124,8 +125,8 @@ export class Stream {
     this.overdue = undefined;
   }
 
-  private transmit(encoder: Encoder): void {
-    const asked = this.time.ask();
+  private transmit(encoder: Encoder, silenceMs?: number): void {
+    const asked = this.time.ask(silenceMs);
     if (asked !== undefined) encoder.askTime(asked);
     if (encoder.size) this.socket.send(encoder.finish());
   }

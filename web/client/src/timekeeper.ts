@@ -78,10 +78,10 @@ export class Timekeeper {
     return this.exchanges.some(farOff) ? { clock: this.exchanges, since: this.since } : undefined;
   }
 
-  /** Opens an exchange if one is due, and returns its number for answer(). */
-  ask(): number | undefined {
+  /** Opens an exchange if one is due, and returns its number for answer(). No message may follow for silenceMs. */
+  ask(silenceMs = 0): number | undefined {
     this.read();
-    const gap = this.settled ? CALM_GAP_MS : EAGER_GAP_MS;
+    const gap = Math.max(this.settled ? CALM_GAP_MS - silenceMs : 0, EAGER_GAP_MS);
     if (this.steady - this.lastAsked < gap) return undefined;
     this.lastAsked = this.steady;
     this.questions = [this.wall, ...this.questions].slice(0, OPEN_QUESTIONS);

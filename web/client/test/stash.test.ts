@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { runInNewContext } from "node:vm";
 import type { Options } from "../src/index.js";
+import { Encoder } from "../src/wire.js";
 import { labels, listener } from "./peer.js";
 import { World } from "./world.js";
 
@@ -39,7 +40,11 @@ test("reports outlast reloads while offline, and go with their own session's tok
     world.reports.map((report) => report.received?.[0]?.packets ?? report.last),
     [...Array<number>(8).fill(50), true],
   );
-  assert.deepEqual([entries.size, world.drops, world.dropped], [0, [], []], "one was saved, and one refused");
+  assert.deepEqual(
+    [entries.size, world.drops, world.dropped],
+    [1, [], []],
+    "one was saved, and one awaits a good token",
+  );
 });
 
 test("stored reports whose token has expired are seconded by the present one", async (t) => {
@@ -51,6 +56,19 @@ test("stored reports whose token has expired are seconded by the present one", a
   await world.pass(2000);
   assert.equal(world.reports.filter((report) => report.received?.length).length, 8);
   assert.deepEqual([entries.size, world.problems.filter((problem) => problem.code === "stored")], [0, []]);
+});
+
+test("stored reports wait for the renewal of the token that is to second them", async (t) => {
+  const { world, entries, network, visit } = offline(t);
+  await visit(8500);
+  world.a.token = world.b.token = "renewed";
+  network("up");
+  world.start({ token: "expired", renewToken: () => new Promise((give) => setTimeout(() => give("renewed"), 3000)) });
+  await world.pass(2500);
+  assert.equal(entries.size, 1);
+  const hellos = t.mock.method(Encoder.prototype, "hello");
+  await world.pass(5000);
+  assert.ok(hellos.mock.calls.some((call) => call.arguments[0] === "good.renewed"));
 });
 
 test("a backlog too large for the last post is not given up on", async (t) => {

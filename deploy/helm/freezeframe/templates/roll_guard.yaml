@@ -30,12 +30,18 @@ spec:
       - {apiGroups: [apps], apiVersions: [v1], resources: [statefulsets], resourceNames: [{{ $set }}], operations: [UPDATE]}
     namespaceSelector:
       matchLabels: {kubernetes.io/metadata.name: {{ .Release.Namespace | quote }}}
+  variables:
+    # A roll that is stuck at its first node may be undone, as the next roll begins with that same node.
+    - name: stuckAtFirst
+      expression: >-
+        oldObject.status.?currentRevision != oldObject.status.?updateRevision && oldObject.status.?updatedReplicas.orValue(0) == 1 &&
+        oldObject.status.?currentReplicas.orValue(0) == oldObject.spec.replicas - 1
   validations:
     - expression: >-
-        object.spec.template == oldObject.spec.template ||
+        object.spec.template == oldObject.spec.template || variables.stuckAtFirst ||
         oldObject.status.?readyReplicas.orValue(0) == 0 || oldObject.status.readyReplicas >= oldObject.spec.replicas ||
         oldObject.metadata.?annotations[?'freezeframe/repair'].orValue('') == string(oldObject.metadata.generation)
-      messageExpression: {{ printf "'%s' + string(oldObject.metadata.generation)" $refusal | quote }}
+      messageExpression: {{ printf "'%s' + string(oldObject.metadata.generation) + ' (a refused helm rollback is half done: finish it by naming the revision to go back to)'" $refusal | quote }}
       reason: Forbidden
 ---
 apiVersion: admissionregistration.k8s.io/v1
