@@ -34,6 +34,8 @@ type echo struct {
 	peak int64
 	// controls counts the relays that have enough rooms, and endedApart those whose heavy trouble ended well before or after the accused one's.
 	controls, endedApart int
+	// unsingled counts the controls on which the echo singled nobody out.
+	unsingled int
 	// oneSpared says that one of the controls had no heavy trouble at any time.
 	oneSpared bool
 }
@@ -55,6 +57,9 @@ func echoOf(own *course, others []course) (e echo) {
 		began = append(began, o)
 		if stat.Distance(o.end, own.end) > edgeSeconds {
 			o = course{rooms: o.rooms}
+		}
+		if o.isControl() && o.singled() <= 0 {
+			e.unsingled++
 		}
 		e.all.add(o)
 		each, e.peak = append(each, o), max(e.peak, o.peak)
@@ -82,7 +87,7 @@ func (e *echo) corrects(control Control, own *course) Control {
 		return Confined
 	case control == Confined && e.exceedsSpillOf(own):
 		return Echoed
-	case control == Widespread && e.endedApart > 0 && 2*e.endedApart >= e.controls && !e.isEverywhere(own) && spillShare*e.all.singled() <= e.all.rise():
+	case control == Widespread && e.mayBeOfRelays(own) && !e.isEverywhere(own):
 		return Echoed
 	}
 	return control
@@ -98,10 +103,22 @@ func (e *echo) isEverywhere(own *course) bool {
 		return false // It spared nobody, at least for a while, and so may have failed too.
 	case 3*own.risePercent() < 2*own.peak && !e.all.singlesOutOneIn(wholeShare, own.peak):
 		return false // Brief pauses show in some of a room's reports and not in others, so their spill seems to single people out.
+	case e.unsingled > 1 && e.butWorst.singledPercent() < 2*leastSingledPercent && e.butWorst.risePercent() <= heavyPercent:
+		return false // It is faint, and misses several relays.
 	case !e.all.hasRooms(2*leastControlRooms) || 2*e.all.rise() < own.rise():
 		return false
 	}
 	return singledOut(&e.butWorst) && singledOut(&e.butMostSingled) && e.all.singled() >= chanceUnits || e.butWorst.risePercent() > heavyPercent && singledOut(&e.all) && e.butWorst.hasRooms(leastPooledRooms)
+}
+
+// mayBeOfRelays reports whether the trouble elsewhere may have another cause than the accused one's. Either half of the controls had theirs
+// end at another time, or all that kept step is a minority of whole rooms, as when a link between two relays fails.
+func (e *echo) mayBeOfRelays(own *course) bool {
+	if e.endedApart > 0 && 2*e.endedApart >= e.controls && spillShare*e.all.singled() <= e.all.rise() {
+		return true
+	}
+	wholeRooms := max(own.singledPercent(), e.all.singledPercent()) < leastSingledPercent && spillShare*own.singled() < own.rise()
+	return wholeRooms && own.risePercent() < heavyPercent && e.all.risePercent() < heavyPercent
 }
 
 // isSpillOf reports whether the accused singled out many people, and next to nobody elsewhere was singled out for the same seconds.

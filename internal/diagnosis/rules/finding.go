@@ -280,7 +280,7 @@ func (f *finding) yieldsTo(other *finding) bool {
 		// Of a line that failed both ways, the way that cost far more is named.
 		return f.Cause == verdict.Downlink && other.Cause == verdict.Uplink && senderLostHeavily(other.facts) && cost > 2*own && other.sign != noSign
 	case f.Side == verdict.Relay:
-		return cost > own && (other.rule == ruleEchoed || f.rule != ruleRelayRooms && accused.Blame == f.Blame && (other.rule == ruleNoTrace || other.rule == ruleFewOnHealthyRelay))
+		return cost > own && (other.rule == ruleEchoed || f.rule != ruleRelayRooms && f.rule != ruleRelayDied && accused.Blame == f.Blame && (other.rule == ruleNoTrace || other.rule == ruleFewOnHealthyRelay))
 	case f.facts.acquitted(rival(f.facts)):
 		// A person's own reports date a fault more exactly than their audience's counts, which acquitted the relay.
 		return ownTicket(f.facts) && accused.rule == ruleRelayRooms && accused.Blame == rival(f.facts) && viewerLostOwnPackets(other.facts)

@@ -45,6 +45,8 @@ func TestFaultsThatMeetInAFleetBlameNobodyElse(t *testing.T) {
 		{"a viewer's outage runs through the sender's cap", "provider-fills-relay", 5200018, 12, tagged},
 		{"both downlinks of a call are out while an encoder is slow", "provider", 5200043, 2, tagged},
 		{"a deaf host's stream reaches many whole", "provider-and-relay", 5500031, 11, untagged},
+		{"two relays fail in part for the very same seconds", "two-relays-hit-some", 5600037, 0, tagged},
+		{"a link fails as a third relay's fault ends", "shared-mixed", 5500016, 14, tagged},
 	} {
 		t.Run(c.situation, func(t *testing.T) {
 			if testing.Short() && i%8 != 0 {
