@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"os"
 
 	"example.com/freezeframe/internal/server/erasure"
 	"example.com/freezeframe/internal/storage/backup"
@@ -16,11 +17,15 @@ func readErasures(backupPath string, logs []string, trusted bool) ([]byte, error
 		return nil, err
 	}
 	defer from.Close()
+	info, err := os.Stat(backupPath)
+	if err != nil {
+		return nil, err
+	}
 	owed, err := erasure.ReadLogs(logs, &from.Manifest)
 	if err != nil {
 		return nil, fmt.Errorf("--erasures: %w", err)
 	}
-	if doubt := cmp.Or(owed.Doubt, erasure.CheckOwner(logs, &from.Manifest)); doubt != nil && !trusted {
+	if doubt := cmp.Or(owed.Doubt, erasure.CheckOwner(logs, &from.Manifest, info.Size())); doubt != nil && !trusted {
 		return nil, fmt.Errorf("--erasures: %w. If you know that these are the right logs, --trust-logs repeats all their erasures", doubt)
 	}
 	return owed.Encode(), nil

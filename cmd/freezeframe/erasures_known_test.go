@@ -12,12 +12,13 @@ import (
 	"example.com/freezeframe/internal/storage/backup"
 )
 
-// Neither names its cluster, and the other cluster took a backup three hours later. See journal/bugs/rehearsal-erases-real-room.md.
-func TestAnEarlierReleasesBackupRefusesTheLogsOfAnotherClusterThatTookOneSoonAfter(t *testing.T) {
+// Neither names its cluster, and the other cluster took a backup in the same minute. Its log is thus, byte for byte, what ours would be
+// had we erased that room. See journal/bugs/rehearsal-erases-real-room.md.
+func TestAnEarlierReleasesBackupRefusesTheLogsOfAnotherClusterThatTookOneAtTheSameTime(t *testing.T) {
 	if knownbug.Expect(t, "another cluster's log passes") {
 		return
 	}
-	const theirs = `{"v":1,"time":"2027-01-04T15:00:00Z","action":"backup","outcome":"ok"}
+	const theirs = `{"v":1,"time":"2027-01-04T12:00:05Z","action":"backup","outcome":"ok"}
 {"v":1,"time":"2027-01-04T16:00:00Z","action":"erase_room","room":"7731","outcome":"ok"}
 `
 	var ours bytes.Buffer

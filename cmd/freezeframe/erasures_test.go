@@ -23,7 +23,7 @@ func TestAnEarlierReleasesBackupNeedsTheLogThatHasItsRequest(t *testing.T) {
 		action string
 		after  time.Duration
 		fits   bool
-	}{{"backup", time.Minute, true}, {"verdict", time.Minute, false}, {"backup", -time.Hour, false}, {"backup", 24 * time.Hour, false}} {
+	}{{"backup", time.Minute, true}, {"verdict", time.Minute, false}, {"backup", -time.Hour, false}, {"backup", 10 * time.Minute, false}, {"backup", 24 * time.Hour, false}} {
 		entry := fmt.Appendf(nil, `{"v":1,"time":%q,"action":%q,"outcome":"ok"}`+"\n", taken.Add(c.after).Format(time.RFC3339), c.action)
 		if err := os.WriteFile(log, entry, 0o600); err != nil {
 			t.Fatal(err)

@@ -110,7 +110,7 @@ const logPatience = 50 * time.Millisecond
 func (s *serving) run(cmd *cobra.Command, join gateway.Join) error {
 	// Whoever reads the logs may go away or stall, and the process must go on serving.
 	signal.Ignore(syscall.SIGPIPE)
-	log := outlet.New(os.Stderr)
+	log := outlet.New(audit.UnlessDeleted(os.Stderr))
 	defer log.Drain(time.Second)
 	handler, err := s.logHandler(log.Within(logPatience))
 	if err != nil {

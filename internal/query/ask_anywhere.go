@@ -90,7 +90,30 @@ func (d *Service) chooseAnywhere(ctx context.Context, q *inquiry) (*ticketparse.
 		}
 		return nil, r.Ambiguous(likely, more)
 	}
-	return r.Choose(found, q.times)
+	readings, err := r.Choose(found, q.times)
+	if err == nil && readings.Absent() && !slices.Contains(ids, readings.Person().Participant) {
+		err = d.confirmAbsence(ctx, q, readings.Person())
+	}
+	if err != nil {
+		return nil, err
+	}
+	return readings, nil
+}
+
+// confirmAbsence fails if a person was there after all, in a session that lacks the name by which they were found.
+// It does not say where, as the name may have been erased from that room.
+func (d *Service) confirmAbsence(ctx context.Context, q *inquiry, person apierr.Candidate) error {
+	stays, err := d.allStays(ctx, scan.StaysQuestion{Participant: person.Participant, Span: q.times.Within(daysSearched)})
+	if err != nil {
+		return err
+	}
+	unnamed := slices.DeleteFunc(stays.List, func(s scan.Stay) bool { return s.Member.Name == person.Name })
+	if len(q.times.Present(addStays(nil, unnamed))) == 0 {
+		return nil
+	}
+	refused := apierr.New(apierr.UnknownParticipant, "The ticket names no room, and no session at about that time has the name %q. Give the participant id.", person.Name)
+	refused.Suggestions = []apierr.Candidate{person}
+	return refused
 }
 
 // allStays returns every stay of one participant, or refuses. For a name it is the first page, as the rest may be anybody's.

@@ -41,6 +41,8 @@ type Config struct {
 	Shards int
 	// BeforeRestore is called before the node is given its shards of a backup, and may refuse them.
 	BeforeRestore func(Needs) error
+	// BeforeVouch, if set, is called before a vouch that could give up commands, and may refuse it.
+	BeforeVouch func(lostData bool) error
 	// Zone names the node's failure domain. A shard's copies spread over zones.
 	Zone string
 	// DeadAfter is how long a node may be silent before its copies are rebuilt elsewhere.

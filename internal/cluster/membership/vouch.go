@@ -30,6 +30,9 @@ func (h *Host) vouch(ctx context.Context, request *dispatch.Vouch) (waiting []ui
 			return nil, err
 		}
 	}
+	if err := h.beforeVouch(); err != nil {
+		return nil, apierr.New(apierr.Unavailable, "node %s cannot note the vouch on its disk: %v", h.addr, err)
+	}
 	groups := h.node.Groups()
 	var refused, unreadable, held []uint32
 	var heldFor time.Duration
@@ -68,6 +71,18 @@ func (h *Host) vouch(ctx context.Context, request *dispatch.Vouch) (waiting []ui
 	}
 	return nil, apierr.New(apierr.Conflict, "node %s has lost data of %s, which an absent node may be alone in holding. Start that node. If it is gone for good, give that data up with --accept-loss",
 		h.addr, listGroups(refused))
+}
+
+func (h *Host) beforeVouch() error {
+	var forgets, lostData bool
+	for _, g := range h.node.Groups() {
+		may, lost := g.MayForget()
+		forgets, lostData = forgets || may, lostData || lost
+	}
+	if !forgets || h.config.BeforeVouch == nil {
+		return nil
+	}
+	return h.config.BeforeVouch(lostData)
 }
 
 // stoppedNodes returns the members whose machines say that they do not run.

@@ -185,6 +185,14 @@ func (g *Group) Wait() Wait {
 	return Wait{Long: g.ticks-g.recovery.since >= g.node.leaderless(), Curable: a.majority && !a.led, Lossy: g.state.Lossy && !a.whole, Held: g.heldFor(a.present)}
 }
 
+// MayForget reports whether a vouch could now give up what the group has committed, and whether the copy knows that it has lost data.
+func (g *Group) MayForget() (may, lostData bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	may = g.waitsForPeers()
+	return may, may && (g.state.Lossy || g.members.seq == 0 || g.unreadable())
+}
+
 // NeedsVouch reports whether the replica has waited so long for a peer that an operator should know.
 func (g *Group) NeedsVouch() bool { return g.Wait().Long }
 

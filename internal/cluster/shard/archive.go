@@ -85,6 +85,9 @@ func (s *Shard) TendArchive(ctx context.Context, cluster uint64, leads bool) {
 	if ctx.Err() != nil {
 		return
 	}
+	if status.Orphans > 0 && s.erasedSinceBackup() {
+		status.Unerased += status.Orphans
+	}
 	a.failure.note(cmp.Or(err, missingPacks(status.Missing)))
 	a.inherited.note(awaitsHandOver(cluster, &status))
 	archiveDamaged.Add(float64(status.Damaged - a.damaged))
@@ -114,6 +117,16 @@ func missingPacks(count int) error {
 		return nil
 	}
 	return fmt.Errorf("%d packs were missing or had the wrong size when it last looked", count)
+}
+
+// erasedSinceBackup reports whether a restored shard has made an erasure that its backup lacked.
+func (s *Shard) erasedSinceBackup() bool {
+	var latest int64
+	err := s.read(func() (err error) {
+		latest, err = s.tombstones().Latest()
+		return err
+	})
+	return err == nil && latest > s.opt.History.Archive.BackedUp
 }
 
 func awaitsHandOver(cluster uint64, status *history.ArchiveStatus) error {

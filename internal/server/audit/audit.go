@@ -171,6 +171,14 @@ func Open(path string) (*Log, error) {
 	return New(f), nil
 }
 
+// Files returns the paths of the log and of its rotated files. One that goes to standard output has none.
+func (l *Log) Files() ([]string, error) {
+	if f, isFile := l.sink.to.(*file); isFile && f.regular() {
+		return WithRotated([]string{f.Filename})
+	}
+	return nil, nil
+}
+
 // Keep appends entries in order, and succeeds only once they are on disk. Behind a pipe, syncing is up to the reader.
 func (l *Log) Keep(ctx context.Context, entries []Entry) error {
 	select {

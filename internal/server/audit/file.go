@@ -43,6 +43,9 @@ type redirected struct {
 
 var errDeleted = errors.New("standard output is a file that has been deleted: restart the process, and rotate the file by copying it or give --audit-log")
 
+// UnlessDeleted returns a writer to a standard stream, which fails once that is a file that has been deleted.
+func UnlessDeleted(standard *os.File) io.Writer { return &redirected{stream: stream{standard}} }
+
 func (r *redirected) Write(line []byte) (int, error) {
 	n, err := r.stream.Write(line)
 	r.seen.size += int64(n)
@@ -81,6 +84,12 @@ func openFile(path string) (*file, error) {
 	}
 	_, err := f.Write(first)
 	return f, err
+}
+
+// regular is false for a pipe or a device, which must not be read back.
+func (f *file) regular() bool {
+	info, err := os.Stat(f.Filename)
+	return err == nil && info.Mode().IsRegular()
 }
 
 // endsTorn reports whether a crash has left a part of a line, which would spoil the next entry.

@@ -122,7 +122,7 @@ func (b *Logbook) catchUp(ctx context.Context, news []Erasure) error {
 			return err
 		}
 		if page.Last < p.logged {
-			slog.Error("the cluster has lost erasures with a majority of its copies; repeat the latest ones in this node's audit log", "after_number", page.Last)
+			slog.Error("the cluster has lost erasures with a majority of its copies; unless a node says that it has repeated them, repeat the latest ones in this node's audit log", "after_number", page.Last)
 			p = progress{era: p.era}
 			continue
 		}

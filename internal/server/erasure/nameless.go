@@ -13,7 +13,9 @@ import (
 
 const (
 	backupAction = "backup"
-	// longestBackup bounds how much later than a backup's own time its request has ended, and so been logged.
+	// A backup's request is logged as it ends. It has taken at most backupSetUp, and then its bytes' time at slowestBackup a second.
+	backupSetUp   = 2 * time.Minute
+	slowestBackup = 100 << 10
 	longestBackup = 12 * time.Hour
 	// logSlack allows for an entry that has the time at which its request came.
 	logSlack = time.Minute
@@ -23,7 +25,7 @@ const (
 //
 // Neither names its cluster, so another cluster's logs would pass, and the restore would repeat none of the right erasures.
 // But such a backup needs the logs of all the nodes, and one of those has the request for that very backup.
-func CheckOwner(logs []string, from *backup.Manifest) error {
+func CheckOwner(logs []string, from *backup.Manifest, backupBytes int64) error {
 	if from.Origin != 0 {
 		return nil
 	}
@@ -31,8 +33,9 @@ func CheckOwner(logs []string, from *backup.Manifest) error {
 	if err != nil {
 		return err
 	}
+	took := min(longestBackup, backupSetUp+time.Duration(backupBytes/slowestBackup)*time.Second)
 	for _, path := range paths {
-		if found, err := logsBackup(path, from.Taken); found || err != nil {
+		if found, err := logsBackup(path, from.Taken, took); found || err != nil {
 			return err
 		}
 	}
@@ -40,7 +43,7 @@ func CheckOwner(logs []string, from *backup.Manifest) error {
 		"A backup from before release 4.0.0 needs the logs of all that release's nodes and edges", from.Taken.Format(time.RFC3339))
 }
 
-func logsBackup(path string, taken time.Time) (found bool, _ error) {
+func logsBackup(path string, taken time.Time, took time.Duration) (found bool, _ error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return false, err
@@ -53,7 +56,7 @@ func logsBackup(path string, taken time.Time) (found bool, _ error) {
 		for _, part := range splitTorn(line) {
 			e, err := parseEntry(part)
 			after := e.Time.Sub(taken)
-			found = found || err == nil && e.Action == backupAction && e.Outcome == "ok" && -logSlack <= after && after <= longestBackup
+			found = found || err == nil && e.Action == backupAction && e.Outcome == "ok" && -logSlack <= after && after <= took
 		}
 		return nil
 	})

@@ -60,6 +60,17 @@ func (e *Eraser) Repeat(ctx context.Context, encoded []byte) error {
 	if err != nil {
 		return fmt.Errorf("the erasures to repeat are damaged: %w", err)
 	}
+	if err := e.repeatAll(ctx, &owed); err != nil {
+		return err
+	}
+	if err := e.relist(ctx, owed.Erasures); err != nil {
+		return err
+	}
+	slog.Info("repeated the erasures since the backup", "erasures", len(owed.Erasures))
+	return nil
+}
+
+func (e *Eraser) repeatAll(ctx context.Context, owed *Owed) error {
 	var group errgroup.Group
 	group.SetLimit(repeatsAtOnce)
 	for _, inOrder := range bySubject(owed.Erasures) {
@@ -72,15 +83,15 @@ func (e *Eraser) Repeat(ctx context.Context, encoded []byte) error {
 			return nil
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	for some := range slices.Chunk(inPieces(owed.Erasures), listedAtOnce) {
+	return group.Wait()
+}
+
+func (e *Eraser) relist(ctx context.Context, erasures []Erasure) error {
+	for some := range slices.Chunk(inPieces(erasures), listedAtOnce) {
 		if err := insist(ctx, func(ctx context.Context) error { return e.List.add(ctx, some) }); err != nil {
 			return err
 		}
 	}
-	slog.Info("repeated the erasures since the backup", "erasures", len(owed.Erasures))
 	return nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/cluster/membership"
+	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/lib/sleep"
 	"example.com/freezeframe/internal/storage/history"
@@ -48,6 +49,7 @@ func (n *Node) tendArchive(ctx context.Context, host *membership.Host) {
 		return
 	}
 	archive.Predecessor, archive.Shards = m.Lineage.RestoredFrom.Cluster, uint32(len(m.Shards))
+	archive.BackedUp, archive.Origin, archive.SameLine = m.Lineage.RestoredFrom.Taken, m.Lineage.Inherited, placement.SameLine
 	archive.CallRoll(func(shard uint32) (uint32, []uint32) { return copiesOf(host, address, shard) })
 	workers := make(chan struct{}, archiveWorkers)
 	for sleep.For(ctx, archive.RoundEvery()) {

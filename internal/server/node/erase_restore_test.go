@@ -29,10 +29,9 @@ import (
 
 // newAuditLog returns that of the cluster's next node.
 func (c *cluster) newAuditLog() *audit.Log {
-	file := must(os.Create(filepath.Join(c.t.TempDir(), "audit.jsonl")))
-	c.t.Cleanup(func() { _ = file.Close() })
-	c.auditLogs = append(c.auditLogs, file.Name())
-	return audit.New(file)
+	path := filepath.Join(c.t.TempDir(), "audit.jsonl")
+	c.auditLogs = append(c.auditLogs, path)
+	return must(audit.Open(path))
 }
 
 // owedTo reads audit logs as init does.

@@ -1,22 +1,62 @@
 package node_test
 
 import (
+	"io"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/cluster/shard/eraser"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/knownbug"
+	"example.com/freezeframe/internal/server/audit"
 	"example.com/freezeframe/internal/server/node"
+	"example.com/freezeframe/report"
 )
 
-// Only the audit logs still have the erasure, and no running node reads them. See journal/bugs/vouch-undoes-erasure.md.
+// Only the audit logs still have the erasure.
 func TestAnErasureOutlivesTheDisksOfBothCopiesThatMadeIt(t *testing.T) {
+	t.Parallel()
+	loseBothCopiesOfAnErasure(t, start(t, 3, node.Config{}))
+}
+
+// What is left of this cluster is just what would be left of one that had made no erasure. See journal/bugs/vouch-undoes-erasure.md.
+func TestAnErasureOutlivesBothCopiesWhoseAuditLogsArePipes(t *testing.T) {
 	t.Parallel()
 	if knownbug.Expect(t, "the erased room is served again") {
 		return
 	}
-	c := start(t, 3, node.Config{})
+	c := plan(t, 3, node.Config{})
+	for i := range c.configs {
+		c.configs[i].Audit = audit.New(io.Discard)
+	}
+	check(t, c.found("", nil))
+	loseBothCopiesOfAnErasure(t, c)
+}
+
+// The list has two erasures that their rooms' shards have lost. A later meeting has begun in one of the rooms.
+func TestANodeThatHasLostDataRepeatsTheListedErasures(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, node.Config{})
+	n := c.nodes[0]
+	for _, room := range []string{"erased", "reused"} {
+		c.send(room, annaIn("a"))
+		at := time.Now().UnixMilli() + 1
+		listed := command.ListedErasure{At: at, Room: eraser.HashOf(room).String()}
+		must(n.Router.ListErasures(c.ctx, &command.ListErasures{Erasures: []command.ListedErasure{listed}}))
+		if room == "reused" {
+			c.send(room, report.Session{ID: "next", Participant: "u-next", Name: "Grace Next", JoinedAt: at + 1})
+		}
+	}
+	check(t, n.Eraser.Redo(c.ctx, nil, true))
+	if erased, reused := c.text("erased"), c.text("reused"); erased != "" || strings.Contains(reused, "Kowalska") || !strings.Contains(reused, "Grace") {
+		t.Errorf("the rooms have %q and %q", erased, reused)
+	}
+}
+
+func loseBothCopiesOfAnErasure(t *testing.T, c *cluster) {
 	// With one node down, the room is certain to be on the node that will keep its disk.
 	check(t, c.nodes[1].Close())
 	c.send("7731", annaIn("a"))

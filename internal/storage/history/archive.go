@@ -43,6 +43,11 @@ type Archive struct {
 	Location string
 	// Predecessor is the cluster that this one was restored from, or 0. It must be set before the first round.
 	Predecessor uint64
+	// BackedUp is when the backup was taken, in Unix ms.
+	BackedUp int64
+	// Origin is that of its line of restores, or 0 if it was not restored. SameLine compares two origins.
+	Origin   uint64
+	SameLine func(a, b uint64) bool
 	// Shards is how many the cluster had when the node started, and so at least those of its backup. It may be 0 for unknown.
 	Shards uint32
 

@@ -89,7 +89,7 @@ func (s *Store) deletePack(ctx context.Context, id uint64) error {
 }
 
 // expireForgotten deletes the packs that have expired once, and are back: a copy of the archive from before then has them.
-func (a *Archiver) expireForgotten(ctx context.Context, listed []objectstore.Info, now int64) error {
+func (a *Archiver) expireForgotten(ctx context.Context, folder uint64, listed []objectstore.Info, now int64) error {
 	s, all := a.store, a.store.packs.Load()
 	for _, object := range listed {
 		id, isPack := numberOf(strings.TrimSuffix(path.Base(object.Key), packSuffix), "")
@@ -97,19 +97,19 @@ func (a *Archiver) expireForgotten(ctx context.Context, listed []objectstore.Inf
 			continue
 		}
 		// Its number does not prove which pack it is, so it must show for itself that it has expired.
-		r, err := s.readPack(ctx, a.cluster, id, nil)
+		r, err := s.readPack(ctx, folder, id, nil)
 		live := func(f found) bool { return f.ends.To+deleteAfter > s.expired.Load() }
 		if err == nil && !r.complete {
-			a.undated[id] = cmp.Or(a.undated[id], now)
+			a.undated[object.Key] = cmp.Or(a.undated[object.Key], now)
 		}
 		// Whatever the damage hides was saved before the pack was found, and so has expired once that time has.
-		mayHideLive := !r.complete && a.undated[id]+deleteAfter > s.expired.Load()
+		mayHideLive := !r.complete && a.undated[object.Key]+deleteAfter > s.expired.Load()
 		if errors.Is(err, errAhead) || err == nil && (mayHideLive || slices.ContainsFunc(r.extents, live)) {
 			continue
 		} else if err != nil {
 			return err
 		}
-		if owns, err := a.owners.claim(ctx, a.cluster, now); !owns {
+		if owns, err := a.owners.claim(ctx, folder, now); !owns {
 			return err
 		}
 		if err := s.archive.objects.Delete(ctx, object.Key); err != nil {
@@ -117,6 +117,21 @@ func (a *Archiver) expireForgotten(ctx context.Context, listed []objectstore.Inf
 		}
 	}
 	return nil
+}
+
+// expireInherited is expireForgotten for an earlier cluster's folder, once that has been handed over.
+func (a *Archiver) expireInherited(ctx context.Context, folder uint64, now int64) error {
+	owns, err := a.owners.claim(ctx, folder, now)
+	if errors.Is(err, errNoOwner) {
+		return nil
+	} else if !owns {
+		return err
+	}
+	listed, err := a.store.listFolder(ctx, folder, "")
+	if err != nil {
+		return err
+	}
+	return a.expireForgotten(ctx, folder, listed, now)
 }
 
 // sweepShare bounds the extents of forgotten packs to about one in so many. Finding them reads them all.

@@ -138,6 +138,7 @@ func (r *replica) open() {
 	opt := options(r.disk)
 	opt.Archive = history.NewArchive(r.shelf, keepLocal)
 	opt.Archive.CallRoll(r.copies)
+	opt.Archive.Origin, opt.Archive.SameLine = r.shelf.predecessor, func(a, b uint64) bool { return a == b }
 	opt.Archive.Shards = r.shelf.shards
 	opt.Archive.Location, opt.Archive.Predecessor, opt.Shard = r.shelf.dir, r.shelf.predecessor, r.shard
 	var err error

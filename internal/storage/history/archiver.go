@@ -49,13 +49,14 @@ type Archiver struct {
 	strangers map[uint64]bool
 	// absent packs were lost when an erasure last looked for them. Their extents wait, uncounted, in case they are put back.
 	absent map[uint64]bool
-	// unswept has the inherited folders that may hold orphans.
+	// unswept has the inherited folders, and whether each may hold orphans.
 	unswept map[uint64]bool
 	owners  owners
 	status  ArchiveStatus
 	// undated has when each forgotten pack was first found too damaged to show its age.
-	undated map[uint64]int64
-	stepDue atomic.Pointer[time.Time]
+	undated     map[string]int64
+	originNoted bool
+	stepDue     atomic.Pointer[time.Time]
 }
 
 // ArchiveStatus is what an Archiver knows after a round.
@@ -70,12 +71,14 @@ type ArchiveStatus struct {
 	Inherited []uint64
 	// Overdue counts their packs that have expired.
 	Overdue int
+	// Orphans counts their packs from after the backup, which may have any room.
+	Orphans int
 }
 
 // NewArchiver returns the archiver of a store that was opened with an Archive. It is for one goroutine.
 func (s *Store) NewArchiver(cluster uint64) *Archiver {
 	return &Archiver{
-		store: s, cluster: cluster, refills: map[uint64]int{}, strangers: map[uint64]bool{}, absent: map[uint64]bool{}, undated: map[uint64]int64{}, unswept: s.inheritedFolders(cluster),
+		store: s, cluster: cluster, refills: map[uint64]int{}, strangers: map[uint64]bool{}, absent: map[uint64]bool{}, undated: map[string]int64{}, unswept: s.inheritedFolders(cluster),
 		owners: owners{store: s, cluster: cluster, roll: roll{store: s, cluster: cluster}, foreign: map[uint64]bool{}},
 	}
 }
@@ -280,12 +283,17 @@ func (a *Archiver) survey(ctx context.Context, now int64) error {
 				sizes[object.Key] = object.Size
 			}
 			if cluster == a.cluster && a.owners.leads {
-				undeleted = a.expireForgotten(ctx, listed, now)
+				undeleted = a.expireForgotten(ctx, cluster, listed, now)
 			}
 			return err
 		})
 		if err != nil {
 			return err
+		}
+	}
+	for folder := range a.unswept {
+		if a.owners.leads {
+			undeleted = errors.Join(undeleted, a.step(ctx, func(ctx context.Context) error { return a.expireInherited(ctx, folder, now) }))
 		}
 	}
 	var missing []string

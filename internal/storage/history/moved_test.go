@@ -5,6 +5,9 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
+
+	"example.com/freezeframe/internal/storage/history"
 )
 
 // An archive is moved by copying it twice, so the new one has the packs that expired in between.
@@ -55,5 +58,25 @@ func TestAForgottenNumberOfAPackThatHasNotExpiredIsLeftAlone(t *testing.T) {
 	must(t, errors.Join(err, r.Expire(stretch(22).To), archive.pass(2, r), os.WriteFile(packs[0], live, 0o600), archive.pass(44, r)))
 	if !slices.Contains(archive.packs(), packs[0]) {
 		t.Errorf("the archive has only %v", archive.packs())
+	}
+}
+
+func TestAnExpiredPackThatComesBackInAnInheritedFolderIsDeleted(t *testing.T) {
+	archive, old, _ := spread(t)
+	first := archive.packs()[0]
+	copied, err := os.ReadFile(first)
+	heir := archive.restore(old, 2)
+	must(t, errors.Join(err, archive.pass(8, heir)))
+	_, err = history.HandOver(t.Context(), archive, 1, 2, 4, time.UnixMilli(archive.now))
+	must(t, errors.Join(err, heir.Expire(stretch(22).To), archive.pass(2, heir)))
+	left := archive.packs()
+	if slices.Contains(left, first) {
+		t.Fatal("the pack has not expired")
+	}
+	must(t, os.WriteFile(first, copied, 0o600))
+	heir.restart()
+	must(t, archive.pass(44, heir))
+	if !slices.Equal(archive.packs(), left) {
+		t.Errorf("the archive has %v, not %v", archive.packs(), left)
 	}
 }

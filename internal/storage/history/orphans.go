@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path"
 	"slices"
-	"strconv"
 	"strings"
 
 	"example.com/freezeframe/internal/storage/objectstore"
@@ -33,8 +31,7 @@ func noteInheritance(ctx context.Context, objects objectstore.Store, folder, hei
 	if folder == heir {
 		return nil
 	}
-	err := objects.Put(ctx, fmt.Sprintf("%s/%016x", inheritances(heir), folder), objectstore.Absent, ownerContent(heir, 0))
-	if err != nil && !errors.Is(err, objectstore.ErrConflict) {
+	if err := putNote(ctx, objects, inheritances(heir), folder, heir); err != nil {
 		return fmt.Errorf("%w; run this again to finish", err)
 	}
 	return nil
@@ -42,19 +39,24 @@ func noteInheritance(ctx context.Context, objects objectstore.Store, folder, hei
 
 // findInheritances only says where to look. A folder's owner still decides whether anything in it is deleted.
 func (a *Archiver) findInheritances(ctx context.Context) error {
-	notes, err := a.store.archive.objects.List(ctx, inheritances(a.cluster), "")
-	for _, note := range notes {
-		folder, unnamed := strconv.ParseUint(path.Base(note.Key), 16, 64)
-		if _, known := a.unswept[folder]; unnamed == nil && !known && folder != a.cluster {
+	folders, err := listNotes(ctx, a.store.archive.objects, inheritances(a.cluster))
+	for _, folder := range folders {
+		if _, known := a.unswept[folder]; known || folder == a.cluster {
+			continue
+		}
+		related, unlisted := a.store.archive.isOfLine(ctx, folder)
+		if related {
 			a.unswept[folder] = true
 		}
+		err = errors.Join(err, unlisted)
 	}
 	return err
 }
 
 func (a *Archiver) deleteOrphans(ctx context.Context, now int64) (err error) {
+	a.status.Orphans = 0
 	if a.owners.leads {
-		err = a.step(ctx, a.findInheritances)
+		err = errors.Join(a.step(ctx, a.noteOrigin), a.step(ctx, a.findInheritances))
 	}
 	for folder, unswept := range a.unswept {
 		if unswept {
@@ -68,10 +70,14 @@ func (a *Archiver) deleteOrphansIn(ctx context.Context, folder uint64, now int64
 	owns, err := a.owners.claim(ctx, folder, now)
 	if errors.Is(err, errNoOwner) {
 		return nil // That cluster used no archive, or another one.
-	} else if !owns {
+	} else if err != nil {
 		return err
 	}
 	orphans, err := a.store.orphansIn(ctx, folder)
+	if !owns {
+		a.status.Orphans += len(orphans)
+		return err
+	}
 	if err == nil && len(orphans) == 0 {
 		orphans, err = a.packsOfLostShards(ctx, folder)
 	}

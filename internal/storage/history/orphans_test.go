@@ -52,3 +52,20 @@ func TestThePacksOfAShardFromAfterTheBackupGoWithTheHandOver(t *testing.T) {
 		t.Errorf("of %v, %v are left", all, archive.packs())
 	}
 }
+
+// Two clusters share an archive, and the operator names the wrong one as the heir.
+func TestAFolderThatIsHandedToAnUnrelatedClusterKeepsItsPacks(t *testing.T) {
+	archive, _, _ := spread(t)
+	all, unrelated := archive.packs(), archive.replica(t)
+	unrelated.cluster = 9
+	unrelated.restart()
+	must(t, archive.pass(8, unrelated))
+	_, err := history.HandOver(t.Context(), archive, 1, 9, 4, time.UnixMilli(archive.now))
+	must(t, errors.Join(err, archive.pass(44, unrelated)))
+	if !slices.Equal(archive.packs(), all) {
+		t.Errorf("of %v, %v are left", all, archive.packs())
+	}
+	if _, err := history.HandOver(t.Context(), archive, 1, 2, 4, time.UnixMilli(archive.now)); err != nil {
+		t.Errorf("the mistake cannot be corrected: %v", err)
+	}
+}

@@ -71,7 +71,27 @@ func newChunker(file string, r io.Reader) (*chunker, error) {
 	case "\xff\xfe", "\xfe\xff": // UTF-16, as Windows PowerShell writes it
 		r = unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewDecoder().Reader(buffered)
 	}
-	return &chunker{in: wholeOrSubset(file, r), next: Position{file, 1}}, nil
+	return &chunker{in: wholeOrSubset(file, &pastHole{in: r}), next: Position{file, 1}}, nil
+}
+
+// pastHole skips the zeros with which a log begins if it was truncated while a process wrote to it.
+type pastHole struct {
+	in    io.Reader
+	begun bool
+}
+
+func (h *pastHole) Read(p []byte) (int, error) {
+	for {
+		n, err := h.in.Read(p)
+		if h.begun || n == 0 {
+			return n, err
+		}
+		n = copy(p, bytes.TrimLeft(p[:n], "\x00"))
+		h.begun = n > 0
+		if h.begun || err != nil {
+			return n, err
+		}
+	}
 }
 
 // read fills buffer with the next chunk. After the last one it returns io.EOF.

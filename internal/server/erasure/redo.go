@@ -1,0 +1,69 @@
+package erasure
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"slices"
+	"time"
+
+	"example.com/freezeframe/internal/server/audit"
+)
+
+// A vouch can leave a shard with a copy that has missed erasures. If that shard has the list, the list has lost them too,
+// and only the audit logs show them. The vouched node was one of the majority that made them, so its own log will do.
+// If it is another shard, the list still has them, and nothing says which they are.
+
+// missedFor bounds how far behind such another shard's copy is. A cluster in which the shards are on different nodes has
+// one to spare, and so replaces an absent copy long before.
+const missedFor = 24 * time.Hour
+
+// Redo makes the erasures again that a vouch may have undone: those that a node's audit logs have and the list lacks, and
+// all recent ones if the node is known to have lost data. The cluster serves meanwhile, so a later meeting is spared.
+func (e *Eraser) Redo(ctx context.Context, logs []string, lostData bool) error {
+	m, _ := e.List.Map()
+	// The logs are read first, so that the list cannot merely be behind them.
+	logged := loggedBy(m.Cluster, logs)
+	listed, err := e.List.all(ctx)
+	if err != nil {
+		return err
+	}
+	if len(listed) > 0 {
+		logged = slices.DeleteFunc(logged, func(x audit.Entry) bool { return x.Erasure < listed[0].Erasure })
+	}
+	// Each erasure keeps the place of its first entry, so those that only the logs have come last.
+	kept, all := len(distinct(listed)), distinct(slices.Concat(listed, logged))
+	lost, since := all[kept:], e.Now().Add(-missedFor).UnixMilli()
+	recent := slices.DeleteFunc(all[:kept], func(x Erasure) bool { return !lostData || x.At < since })
+	if err := e.repeatAll(ctx, &Owed{Erasures: slices.Concat(lost, recent), UndoneBefore: math.MaxInt64}); err != nil {
+		return err
+	}
+	if len(lost) > 0 {
+		slog.Warn("repeated the erasures that were lost in a vouch", "erasures", len(lost))
+	}
+	return e.relist(ctx, lost)
+}
+
+// loggedBy takes what it can from damaged logs, as nobody is there to mend them.
+func loggedBy(cluster uint64, logs []string) (erased []audit.Entry) {
+	for _, path := range logs {
+		entries, err := readLog(path, false)
+		if err != nil {
+			slog.Warn("cannot read all the erasures in the audit log", "error", err)
+		}
+		erased = append(erased, slices.DeleteFunc(entries, func(e audit.Entry) bool { return e.Action != erasedAction || e.Cluster != cluster })...)
+	}
+	return erased
+}
+
+// all returns the list as a node would log it.
+func (l *List) all(ctx context.Context) (entries []audit.Entry, _ error) {
+	for after := uint64(0); ; {
+		page, err := l.Numbers.ErasuresAfter(ctx, after)
+		if err != nil || len(page.Erasures) == 0 {
+			return entries, err
+		}
+		entries = append(entries, erasedEntries(audit.Entry{}, withNews(&page, nil))...)
+		after = entries[len(entries)-1].Erasure
+	}
+}
