@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	cookieName = "freezeframe_console"
+	cookieName     = "freezeframe_console"
+	owedCookieName = "freezeframe_signed_out"
 	// SignInLife covers an agent's shift.
 	SignInLife = 12 * time.Hour
 	// ProviderLife replaces it after OpenID Connect. Only a new sign-in shows that the provider has removed someone, and it takes one click.
@@ -129,6 +130,22 @@ func (c *Console) Presented(r *http.Request, now time.Time) (SignIn, bool) {
 
 // Owe has this process refuse a sign-in from now on, until SettleOwed has had the cluster record its end.
 func (c *Console) Owe(signIn SignIn, until time.Time) { c.owed.Add(signIn.ID, until) }
+
+// LeaveOwed has the browser keep a sign-out that is owed, since this process may never reach the cluster again. That cookie opens nothing.
+func (c *Console) LeaveOwed(w http.ResponseWriter, r *http.Request, signIn SignIn, now time.Time) {
+	c.setCookie(w, r, owedCookieName, c.keys.seal(owedSignOut, []byte(signIn.ID), now, now.Add(SignInLife)), SignInLife, http.SameSiteStrictMode)
+}
+
+// LeftOwed returns the sign-out that the browser has kept, if any.
+func (c *Console) LeftOwed(r *http.Request, now time.Time) (SignIn, bool) {
+	id, ok := c.readCookie(r, owedCookieName, owedSignOut, now)
+	return SignIn{ID: string(id)}, ok
+}
+
+// ForgetOwed undoes LeaveOwed.
+func (c *Console) ForgetOwed(w http.ResponseWriter, r *http.Request) {
+	c.setCookie(w, r, owedCookieName, "", -time.Second, http.SameSiteStrictMode)
+}
 
 // Owes reports whether that is still so.
 func (c *Console) Owes(signIn SignIn) bool { return c.owed.Contains(signIn.ID) }

@@ -20,6 +20,7 @@ const (
 	signInState   purpose = 3
 	shareToken    purpose = 4
 	consoleCookie purpose = 5 // 2 had no id, and so could not be signed out
+	owedSignOut   purpose = 6
 )
 
 const (

@@ -50,6 +50,7 @@ func (s *Server) signedIn(c *call) (auth.Caller, error) {
 }
 
 func (s *Server) whoAmI(w http.ResponseWriter, c *call) error {
+	s.revokeLeftOwed(w, c)
 	who, err := s.signedIn(c)
 	if err != nil {
 		return err
@@ -104,14 +105,35 @@ func (s *Server) signOut(w http.ResponseWriter, c *call) error {
 	state := signInState{OIDC: s.OIDC != nil}
 	if signIn, ok := s.SignIn.Presented(c.Request, s.Now()); ok {
 		c.who = signIn.Caller
-		until := s.Now().Add(auth.SignInLife + time.Hour)
-		state.RevocationOwed = s.recordSignOut(c.Context(), signIn.ID, until) != nil
+		state.RevocationOwed = s.revoke(c.Context(), signIn) != nil
 		if state.RevocationOwed {
-			s.SignIn.Owe(signIn, until)
+			s.SignIn.LeaveOwed(w, c.Request, signIn, s.Now())
 			c.subject.Detail = "revocation owed"
 		}
 	}
 	return writeJSON(w, state)
+}
+
+// revoke has the cluster record a sign-out. If that fails, this process owes it.
+func (s *Server) revoke(ctx context.Context, signIn auth.SignIn) error {
+	until := s.Now().Add(auth.SignInLife + time.Hour)
+	err := s.recordSignOut(ctx, signIn.ID, until)
+	if err != nil {
+		s.SignIn.Owe(signIn, until)
+	}
+	return err
+}
+
+// revokeLeftOwed finishes a sign-out that the browser made in an outage.
+func (s *Server) revokeLeftOwed(w http.ResponseWriter, c *call) {
+	signIn, owed := s.SignIn.LeftOwed(c.Request, s.Now())
+	if !owed {
+		return
+	}
+	err := s.revoke(c.Context(), signIn)
+	if err == nil {
+		s.SignIn.ForgetOwed(w, c.Request)
+	}
 }
 
 func (s *Server) recordSignOut(ctx context.Context, id string, until time.Time) error {

@@ -9,19 +9,46 @@ import (
 	"example.com/freezeframe/internal/server/auth"
 )
 
-// The process reaches nobody, and never returns. journal/bugs/sign-out-in-an-outage.md says why no other can know.
+// signInAndLoseTheProcess returns a server that has taken the place of one which reached nobody, a copy of a sign-in's cookie,
+// and the cookie that the browser has kept.
+func signInAndLoseTheProcess(t *testing.T, signsOut bool) (b *rig, copied, kept string) {
+	b = newRig(t)
+	successor := New(b.Config)
+	cutOff := &forgetful{fake: b.cluster}
+	b.Rooms = cutOff
+	answer := b.want(http.StatusOK, "POST /auth/session", "", `{"key": "`+b.as(auth.Agent)+`"}`)
+	copied, _, _ = strings.Cut(answer.Header().Get("Set-Cookie"), ";")
+	cutOff.down.Store(true)
+	if signsOut {
+		answer = b.want(http.StatusOK, "DELETE /auth/session", "", "", "Cookie", copied)
+	}
+	set := answer.Header().Values("Set-Cookie")
+	kept, _, _ = strings.Cut(set[len(set)-1], ";")
+	b.Server = successor
+	b.SignIn = auth.NewConsole(b.Keys, false)
+	return b, copied, kept
+}
+
+func TestTheBrowserFinishesASignOutThatEveryProcessHasLost(t *testing.T) {
+	b, copied, kept := signInAndLoseTheProcess(t, true)
+	b.want(http.StatusUnauthorized, "GET /v1/relays", "", "", "Cookie", kept)
+	if got := b.want(http.StatusOK, "GET /auth/session", "", "", "Cookie", kept); !strings.Contains(got.Header().Get("Set-Cookie"), "Max-Age=0") {
+		t.Error("the browser keeps a sign-out that has been recorded")
+	}
+	b.want(http.StatusUnauthorized, "GET /v1/relays", "", "", "Cookie", copied)
+}
+
+// This test and the next are twins: the successor has the same state and gets the same request. So no server can pass both.
+func TestASignInOutlivesTheProcessThatMadeIt(t *testing.T) {
+	b, copied, _ := signInAndLoseTheProcess(t, false)
+	b.want(http.StatusOK, "GET /v1/relays", "", "", "Cookie", copied)
+}
+
+// The browser does not come back either. See journal/bugs/sign-out-in-an-outage.md.
 func TestASignOutInAnOutageOutlivesTheOnlyProcessThatKnewOfIt(t *testing.T) {
 	if knownbug.Expect(t, "GET /v1/relays: got 200") {
 		return
 	}
-	b := newRig(t)
-	successor := New(b.Config)
-	cutOff := &forgetful{fake: b.cluster}
-	b.Rooms = cutOff
-	cookie, _, _ := strings.Cut(b.want(http.StatusOK, "POST /auth/session", "", `{"key": "`+b.as(auth.Agent)+`"}`).Header().Get("Set-Cookie"), ";")
-	cutOff.down.Store(true)
-	b.want(http.StatusOK, "DELETE /auth/session", "", "", "Cookie", cookie)
-	b.Server = successor
-	b.SignIn = auth.NewConsole(b.Keys, false)
-	b.want(http.StatusUnauthorized, "GET /v1/relays", "", "", "Cookie", cookie)
+	b, copied, _ := signInAndLoseTheProcess(t, true)
+	b.want(http.StatusUnauthorized, "GET /v1/relays", "", "", "Cookie", copied)
 }

@@ -69,3 +69,19 @@ func TestAFolderThatIsHandedToAnUnrelatedClusterKeepsItsPacks(t *testing.T) {
 		t.Errorf("the mistake cannot be corrected: %v", err)
 	}
 }
+
+func TestThePacksFromAfterTheBackupAreCountedUntilTheHandOver(t *testing.T) {
+	archive, old, _ := spread(t)
+	heir, before := archive.restore(old, 2), len(archive.packs())
+	must(t, archive.pass(2, old))
+	written := len(archive.packs()) - before
+	must(t, archive.pass(8, heir))
+	if status, err := heir.round(true); status.Orphans != written || written == 0 {
+		t.Errorf("of %d packs, %d are counted: %v", written, status.Orphans, err)
+	}
+	_, err := history.HandOver(t.Context(), archive, 1, 2, 4, time.UnixMilli(archive.now))
+	must(t, err)
+	if status, err := heir.round(true); status.Orphans != 0 || err != nil {
+		t.Errorf("after the hand-over, %d are counted: %v", status.Orphans, err)
+	}
+}

@@ -2,6 +2,7 @@ package launch
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"os/exec"
 	"runtime"
@@ -57,7 +58,14 @@ func (c *child) ended() bool {
 // failed reports whether the process gave up, rather than being told to end.
 func (c *child) failed() bool { return c.ended() && c.cmd.ProcessState.ExitCode() > 0 }
 
-func (c *child) signal(signal syscall.Signal) error { return c.cmd.Process.Signal(signal) }
+// signal says how the process has ended, if it has.
+func (c *child) signal(signal syscall.Signal) error {
+	err := c.cmd.Process.Signal(signal)
+	if err != nil && c.ended() {
+		return fmt.Errorf("%w (%v)", err, c.cmd.ProcessState)
+	}
+	return err
+}
 
 func (c *child) kill() {
 	_ = c.signal(syscall.SIGKILL) // fails only if it has ended already
