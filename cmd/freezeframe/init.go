@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -23,7 +24,8 @@ func newInitCommand() *cobra.Command {
 		Short: "Found a cluster of empty nodes",
 		Long: `Found a cluster of the node at --url and its --peers, and wait until that node serves.
 Every one of them must answer and be empty. Nothing else founds a cluster: an empty node joins one, or answers 503.
-A restore while the backup's cluster still runs is a trial, which never takes that one's place. If init cannot tell, it asks for --as.
+A restore while the backup's cluster still runs is a trial, which never takes that one's place.
+If init cannot tell, the new cluster takes that place but refuses the old tokens, unless --as says otherwise.
 If this is cut short, it is safe to run again. It needs an operator key.`,
 		Example: `  freezeframe init --url https://a.internal:7400 --keys keys.json
   freezeframe init --url https://a.internal:7400 --keys keys.json --restore backup.zip --erasures a.audit.jsonl,b.audit.jsonl`,
@@ -59,6 +61,10 @@ func explainFounding(founded *apiclient.Founding) string {
 	case founded.Trial:
 		return "The cluster is founded, as a trial.\n" + running + ", so this one refuses its clients' tokens, and what is erased here is not erased there.\n" +
 			"To replace that cluster instead, stop its nodes, empty these, and restore again."
+	case len(founded.Silent) > 0:
+		return "The cluster is founded, but refuses the old cluster's tokens, as that may still run on " + strings.Join(slices.Concat(founded.StillRunning, founded.Silent), ", ") + ".\n" +
+			"If it is gone for good, have the backend register the sessions that are under way again, or empty these nodes and restore with --as replacement.\n" +
+			"If this is a rehearsal, empty them and restore with --as trial, which also keeps it from the webhook and the archive."
 	case len(founded.StillRunning) > 0:
 		return "The cluster is founded.\n" + running + ", and what it acknowledges does not reach this one.\nStop those nodes and their edges now."
 	case founded.Unsought:

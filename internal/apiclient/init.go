@@ -33,6 +33,8 @@ type Founding struct {
 	Trial        bool     `json:"trial"`
 	// Unsought says that nothing named its nodes.
 	Unsought bool `json:"unsought"`
+	// Silent is set if it may still run, at these nodes.
+	Silent []string `json:"silent"`
 }
 
 // Init founds a cluster of the node at the URL and its peers.

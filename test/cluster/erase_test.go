@@ -93,7 +93,9 @@ func (c *cluster) expectUnknown(room string) {
 func TestErasuresAreRepeatedAfterARestore(t *testing.T) {
 	c := start(t, launch.Config{Nodes: 2})
 	ctx, file := t.Context(), filepath.Join(t.TempDir(), "backup.zip")
-	c.openRoom("reused", 2)
+	// Only a session that has ended gets its name back when it is loaded again.
+	opened := c.openRoom("reused", 2)
+	check(t, opened.register(report.Session{ID: fmt.Sprint("s-", anna), Participant: person(anna), Role: report.Viewer, JoinedAt: opened.opened, LeftAt: opened.opened + 1000}))
 	check(t, c.patiently(func() error { return c.EraseRoom(ctx, "reused") }))
 	reused, named, gone := c.openRoom("reused", 2), c.openRoom("named", 2), c.openRoom("gone", 2)
 	check(t, named.register(report.Session{ID: "left", Participant: "u-left", Name: "Lena Before"}))

@@ -139,14 +139,6 @@ func (c *Client) Cluster() uint64 {
 	return 0
 }
 
-// Origin is the map's, or 0 before that is known.
-func (c *Client) Origin() uint64 {
-	if m, _ := c.Map(); m != nil {
-		return m.Origin()
-	}
-	return 0
-}
-
 // Nodes returns the members of the cluster. The caller must not change the slice.
 func (c *Client) Nodes() []Node {
 	if m, _ := c.Map(); m != nil {

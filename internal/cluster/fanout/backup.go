@@ -104,7 +104,7 @@ func (r *Router) backUp(ctx context.Context, w io.Writer, open func(context.Cont
 	}
 	m, _ := r.cluster.Map()
 	manifest := backup.Manifest{
-		Taken: began, FoundingShards: m.FoundingShards(), Cluster: m.Cluster, Origin: m.Origin(), Members: m.Addresses(),
+		Taken: began, FoundingShards: m.FoundingShards(), Cluster: m.Cluster, Origin: m.Origin(), TokenOrigin: m.Lineage.TokenOrigin, Members: m.Addresses(),
 		Founded: m.Lineage.Founded, RestoredFrom: backup.Source(m.Lineage.RestoredFrom), Erasures: erasures.Last,
 	}
 	if r.NeedsEdges != nil && r.NeedsEdges() {

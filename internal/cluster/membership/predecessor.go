@@ -12,9 +12,9 @@ import (
 )
 
 // A restore is a trial if the backup's cluster is seen to run, and its replacement if it is seen to have stopped.
-// Silence shows neither, as a cluster behind a firewall looks just like one whose machines are gone. Either guess could
-// lose reports: a false replacement takes the running cluster's, and a false trial is thrown away with those that it
-// has taken. So the restore then founds nothing, and asks the operator.
+// Silence shows neither, as a cluster behind a firewall looks just like one whose machines are gone. The restore must
+// then serve as a replacement, and yet acknowledge no report that is meant for a cluster which runs. So it takes the
+// old one's place in all but one thing: it refuses that one's tokens, unless the operator has said that it is gone.
 
 // Predecessor is what a restore has found of the cluster that its backup is of.
 type Predecessor struct {
@@ -22,11 +22,13 @@ type Predecessor struct {
 	RunningAt []string
 	// Serves says that the cluster goes on, which makes the restore a trial.
 	Serves bool
+	// SilentAt is set if the cluster may go on, for all that can be seen. It has the nodes that gave no sign.
+	SilentAt []string
 	// Unsought says that nothing named its nodes, and that the operator has not said what the restore is for.
 	Unsought bool
 }
 
-// findPredecessor fails if it cannot tell whether the backup's cluster goes on, or if the operator's word is seen to be wrong.
+// findPredecessor fails if the operator's word is seen to be wrong.
 func (h *Host) findPredecessor(ctx context.Context, backup *Backup, founders []placement.Node) (Predecessor, error) {
 	seen, left := h.seekLine(ctx, backup)
 	members := backup.Members
@@ -56,8 +58,7 @@ func (h *Host) findPredecessor(ctx context.Context, backup *Backup, founders []p
 	case seen.SomeClusterRuns(), 2*barred > len(members):
 		found.Serves = true
 	case len(silent) > 0 && 2*stopped < len(members) && !inPlace:
-		return found, apierr.New(apierr.Invalid, "the backup's cluster may still run, as nothing answers at %s. "+
-			"If it is gone for good, restore again with --as replacement. If this is a rehearsal, restore with --as trial", strings.Join(silent, ", "))
+		found.SilentAt = silent
 	}
 	return found, nil
 }

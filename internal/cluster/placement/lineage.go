@@ -23,6 +23,8 @@ type Lineage struct {
 	RestoredFrom Source `cbor:",omitzero"`
 	// Trial says that the backup's cluster still ran at the founding.
 	Trial bool `cbor:",omitempty"`
+	// TokenOrigin, if set, stands for the origin in tokens. It is the id of the line's last cluster whose predecessor may have run on.
+	TokenOrigin uint64 `cbor:",omitempty"`
 }
 
 // Purpose is an operator's word on what a restore is for. Without it, the restore finds that out.
@@ -67,6 +69,11 @@ type Restoring struct {
 
 // Origin returns the id of the first cluster in the line of restores that has led to this one.
 func (m *Map) Origin() uint64 { return cmp.Or(m.Lineage.Inherited, m.Cluster) }
+
+// Tokens returns the origin that the cluster's tokens name, and whether it refuses those from before release 4.0.0, which name none.
+func (m *Map) Tokens() (origin uint64, namedOnly bool) {
+	return cmp.Or(m.Lineage.TokenOrigin, m.Origin()), m.Lineage.Trial || m.Lineage.TokenOrigin != 0
+}
 
 // Succeeds reports whether the map is of a cluster that comes after the other's in one line.
 func (m *Map) Succeeds(other *Map) bool {

@@ -21,7 +21,7 @@ type Keys struct {
 	TokenLife time.Duration
 	// Origin names the cluster in tokens, and stays the same when that is restored. Set it before the first token.
 	Origin uint64
-	// Trial says that the cluster is a trial restore, and so never ran a release whose tokens named no cluster.
+	// Trial says that the cluster is or may be a trial restore, and so takes no token that names no cluster.
 	Trial bool
 
 	ring atomic.Pointer[ring]

@@ -165,9 +165,9 @@ func (f *gateway) serve(ctx context.Context, socket net.Listener, member *node.N
 		m, _ := member.Route.Map()
 		return m.Settings.Retention
 	}
-	f.api.SignIn.Cluster, f.api.Keys.Origin = member.Route.Cluster(), member.Route.Origin()
+	f.api.SignIn.Cluster = member.Route.Cluster()
 	if m, _ := member.Route.Map(); m != nil {
-		f.api.Keys.Trial = m.Lineage.Trial
+		f.api.Keys.Origin, f.api.Keys.Trial = m.Tokens()
 	}
 	registrations := ingest.NewRegistrations(link)
 	allowance := func() time.Duration {

@@ -69,7 +69,8 @@ func found(w http.ResponseWriter, c *call, founder Founder) error {
 		StillRunning []string `json:"still_running,omitempty"`
 		Trial        bool     `json:"trial,omitzero"`
 		Unsought     bool     `json:"unsought,omitzero"`
-	}{true, predecessor.RunningAt, predecessor.Serves, predecessor.Unsought})
+		Silent       []string `json:"silent,omitempty"`
+	}{true, predecessor.RunningAt, predecessor.Serves, predecessor.Unsought, predecessor.SilentAt})
 }
 
 var errRestoreForm = apierr.New(apierr.Invalid, `the body must be empty, or else multipart/form-data with the parts "erasures" and "backup", in that order`)

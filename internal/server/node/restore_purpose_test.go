@@ -22,7 +22,7 @@ func (c *cluster) takesTokensOf(other *placement.Map) bool {
 	file := auth.NewFile(now)
 	keysOf := func(m *placement.Map) *auth.Keys {
 		keys := auth.NewKeys(file)
-		keys.Origin, keys.Trial = m.Origin(), m.Lineage.Trial
+		keys.Origin, keys.Trial = m.Tokens()
 		return keys
 	}
 	own, _ := c.nodes[0].Route.Map()
@@ -61,16 +61,23 @@ func TestARehearsalThatCannotReachItsClusterRefusesThatClustersTokens(t *testing
 			t.Errorf("%s: got %q, want %q", what, got, want)
 		}
 	}
-	expect("a rehearsal that is cut off", backup, "", cutOff, "restore with --as trial")
+	expect("a rehearsal that is cut off", backup, "", cutOff, "takes tokens: false")
 	expect("the same, as it was told", backup, placement.Trial, cutOff, "takes tokens: false")
 	expect("one of an earlier release's backup", nameless(t, backup), placement.Trial, node.Config{}, "takes tokens: false")
 	expect("one with another cluster key", backup, "", node.Config{Secrets: []string{"another secret for tests"}}, "takes tokens: false")
 	expect("a replacement of a cluster that runs", backup, placement.Replacement, node.Config{}, "still runs")
 	c.down()
 	// This is the first one's twin: the new node sees the same of a cluster whose machine is gone.
-	expect("a replacement on a new machine", backup, "", cutOff, "with --as replacement")
+	unsure := restore(t, backup, nil, 1, cutOff)
+	next, _ := unsure.nodes[0].Route.Map()
+	if next.Lineage.Trial || !next.Succeeds(old) || unsure.takesTokensOf(old) {
+		t.Errorf("a replacement on a new machine is %+v", next.Lineage)
+	}
 	expect("the same, as it was told", backup, placement.Replacement, cutOff, "takes tokens: true")
 	expect("a replacement of a cluster that has stopped", backup, "", node.Config{}, "takes tokens: true")
+	old, backup = next, unsure.backupFile()
+	unsure.down()
+	expect("a replacement of the one that was unsure", backup, "", node.Config{}, "takes tokens: true")
 }
 
 func TestAnEdgeWhosePeersAreAllATrialsServesItOnlyIfItWasStartedForOne(t *testing.T) {

@@ -79,7 +79,8 @@ test("Sign out works while the cluster is down, and says what is still owed", as
     await shows(agent.page.getByRole("status"), "signed out in this browser", "not recorded it yet");
     assert.equal(await agent.page.getByRole("alert").count(), 0);
     await agent.review("signed-out");
-    assert.deepEqual(await agent.page.context().cookies(), []);
+    const kept = (await agent.page.context().cookies()).map((cookie) => cookie.name);
+    assert.deepEqual(kept, ["freezeframe_signed_out"]);
   });
 });
 
