@@ -199,6 +199,8 @@ A closing registration that shares a command with a new session escapes being vo
 - `TestABackupMovesOnFromANodeThatHangs` failed once, at a load of 165. The paused node was gone when the test came to wake it. Its log has no panic, and the kernel killed nothing for memory. Process ids wrap within minutes on that machine, so a stale signal from other work may have hit it. That is a guess.
 - `TestErasure` and `TestAnErasureFailsThatTooFewNodesHaveLogged` failed once with the race detector and 24 tests at a time on 4 cores. The first got a refusal that says to try again, and the second ran out of patience. Neither showed an erased name.
 
+None of the three has failed again: the first in 38 runs on a loaded machine, and each of the others in over 150 with the race detector, some of them under repeated pauses. The code of that day did not fail under those pauses either, so the causes are still unknown. A signal to a node that has ended now says how it ended.
+
 ## Three changes that a check found too loose
 
 | test | what it had come to accept | now |

@@ -376,6 +376,12 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [After a restore, a renewal brought an erased name back](restore-forgets-erased-sessions.md).
 - [Renewing a token brought back the names of an erased room](renewal-reloads-erased-room.md).
 - [A rehearsal that could not reach its cluster took itself for the replacement](unreachable-rehearsal.md).
+- [A hand-over to the wrong cluster deleted a folder's packs](hand-over-to-a-stranger.md).
+- [An erased room waited for a hand-over of which nothing told](orphans-wait-unannounced.md).
+- [A restore refused audit logs that had been truncated under their writer](truncated-log-stops-restore.md).
+- [Look-ups were answered off the record once both logs' file was deleted](deleted-log-answers.md).
+- [A ticket was told that somebody was absent whose name was half erased](half-erased-name-absent.md).
+- [A restore misses the erasures that got 404 before 3.1.0](unlogged-erasures.md).
 - [A rehearsal of the upgrade acknowledges the running cluster's reports](trial-of-the-upgrade.md).
 - [A trial restore told the real webhook that an incident had ended](trial-posts-webhook.md).
 - [The loss of two disks undid an erasure, also for later restores](vouch-undoes-erasure.md).

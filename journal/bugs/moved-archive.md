@@ -14,4 +14,6 @@
 
 **A damaged one** cannot show its age, and stayed for ever. It now goes one retention after the leader first found it, which `TestADamagedPackThatComesBackIsDeletedAfterOneRetention` shows.
 
-**What remains.** That wait starts again when the leader restarts. A pack that comes back in an inherited folder can stay too.
+**In an inherited folder**, nothing looked for such packs. The same listing now covers each folder that has been handed over: `TestAnExpiredPackThatComesBackInAnInheritedFolderIsDeleted`.
+
+**What remains.** That wait starts again when the leader restarts.

@@ -12,6 +12,6 @@
 
 **Cost.** A true replacement's logs need that flag if the old cluster came back beside it.
 
-**What failed, or is left.** Dropping the younger cluster's erasures [brought an erased room back](replacement-taken-for-rehearsal.md). Such a rehearsal [still passed for a replacement](rehearsal-still-erases.md) if the cluster made no erasure after it. Another cluster's logs still pass for a backup from before 4.0.0 if it took a backup in the next 12 hours.
+**What failed, or is left.** Dropping the younger cluster's erasures [brought an erased room back](replacement-taken-for-rehearsal.md). Such a rehearsal [still passed for a replacement](rehearsal-still-erases.md) if the cluster made no erasure after it. Another cluster's logs still pass for a backup from before 4.0.0 if it took a backup at the same time. That window was 12 hours, and is now two minutes, and a second more for each 100 KiB of the backup. Within it, the two logs can be the same bytes. Asking for `--trust-logs` always would break every documented restore of such a backup.
 
-`TestAnEarlierReleasesBackupRefusesTheLogsOfAnotherClusterThatTookOneSoonAfter` shows the last, and is expected to fail.
+`TestAnEarlierReleasesBackupRefusesTheLogsOfAnotherClusterThatTookOneAtTheSameTime` shows the last, and is expected to fail.

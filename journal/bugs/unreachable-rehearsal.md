@@ -6,10 +6,10 @@
 
 **Cause.** Both were guesses. No answer was taken for a stopped cluster, and a list of peers for the operator's intent.
 
-**Fix.** A replacement needs a sign: a founder has a member's address, or half of the members refuse connections or have left the cluster. Nodes that run with other keys make it a trial. With no sign, `init` founds nothing and asks for `--as trial` or `--as replacement`. An edge serves a trial only with `--serve-trial`.
+**Fix.** A replacement needs a sign: a founder has a member's address, or half of the members refuse connections or have left the cluster. Nodes that run with other keys make it a trial. With no sign, it is a replacement that refuses the old tokens, unless `--as` says what it is. An edge serves a trial only with `--serve-trial`.
 
 **Tests.** `TestARehearsalThatCannotReachItsClusterRefusesThatClustersTokens` has both twins, a cluster that is cut off and one that is gone. `TestAnEdgeWhosePeersAreAllATrialsServesItOnlyIfItWasStartedForOne`.
 
-**Cost.** A real restore on new addresses, whose old machines are silent, sends its backup twice.
+**Cost.** A real restore on new addresses, whose old machines are silent, needs `--as replacement` or new tokens for the sessions that are under way.
 
-**What failed, or is left.** Founding a trial in doubt is not safe either: after a real disaster it takes registrations and reports, and must then be thrown away. A firewall that refuses connections still looks like stopped nodes. So does a silent cluster, to a rehearsal on a former member's address that is given no audit logs.
+**What failed, or is left.** At first `init` refused in doubt, which broke a real restore as the manual types it. So a rehearsal that is cut off still posts to the webhook and writes to the archive. Founding a trial in doubt is not safe either: after a real disaster it takes registrations and reports, and must then be thrown away. A firewall that refuses connections still looks like stopped nodes. So does a silent cluster, to a rehearsal on a former member's address that is given no audit logs.

@@ -12,6 +12,12 @@
 
 **Cost.** None.
 
-**What failed, or is left.** The running cluster still serves the room until the operator erases it again, as the runbook now says. It is among what only two lost copies had. A node cannot read its audit log back, since that may be a pipe.
+## In the running cluster
 
-`TestAnErasureOutlivesTheDisksOfBothCopiesThatMadeIt` shows it, and is expected to fail.
+**Fix.** A node that is vouched for notes that on its disk. Once its copies serve, it reads its own audit files, and repeats the erasures that the list lacks. If it had lost data, it also repeats the list's erasures of the last day, as another shard may have lost them, and is not ready meanwhile. A room in which a later meeting has begun loses only the earlier one's names.
+
+**Tests.** `TestAnErasureOutlivesTheDisksOfBothCopiesThatMadeIt` and `TestANodeThatHasLostDataRepeatsTheListedErasures`.
+
+**Cost.** Such a node is ready up to 30 s later.
+
+**What is left.** The other processes serve the room between the vouch and the repeat, which needs every shard. A false vouch that rolls back another shard than the list's is not noticed. And a log on standard output cannot be read back: all that is left is then just what a cluster without the erasure would have left. `TestAnErasureOutlivesBothCopiesWhoseAuditLogsArePipes` shows that, and is expected to fail.

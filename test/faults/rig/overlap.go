@@ -101,9 +101,9 @@ func (n *Nemesis) troubledDrain() error {
 	return n.retire("remove")
 }
 
-// backUp takes a backup at another process, just as the victim comes to harm. It tries until one is whole. Every other one is thin.
+// backUp takes a backup at another node, just as the victim comes to harm. It tries until one is whole. Every other one is thin.
 func (n *Nemesis) backUp() error {
-	at, taken := n.anyOf(n.rest(n.victim)), make(chan error, 1)
+	at, taken := n.anyOf(n.others(n.victim)), make(chan error, 1)
 	e := &record.Event{Kind: record.Backup, Thin: len(n.Backups)%2 == 0}
 	go func() {
 		taken <- Eventually(n.ctx, func() error {
