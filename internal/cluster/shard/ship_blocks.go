@@ -140,6 +140,8 @@ func (s *Shard) findBlocks(c *checkpoint) error {
 	var own []byte
 	if c.shipment != nil {
 		defer close(c.shipment.ready)
+		s.sealer.coding.Store(int64(c.bytes))
+		defer s.sealer.coding.Store(0)
 		own = make([]byte, 0, int(s.sealer.reportBytes*1.1*float64(reports)))
 	} else if reports > 0 {
 		fetched = s.fetchBlocks(c)
