@@ -45,6 +45,8 @@ Wrong verdicts of 5,421 on seeds 9,961,000 to 9,961,013, with one field taken ou
 On another draw of 6,083, before the guard, those four had 14, 16, 29 and 8. So the guard about halves them, and does not reach 0.05%.
 Most of what is left is in finding the episode, as when a pause in speech is taken for a loss, or is a [twin](twin-worlds.md) of a commoner fault.
 
+One such twin was none. The viewer was not alone on the relay that failed: the other person there was a sender, who is no witness of their own stream. That one stream convicted the downlink. What the sender lost of the others now counts: `TestALoneViewersRelayIsNotTakenForTheirDownlinkInReportsWithoutRelays`.
+
 ## Nobody is cleared in their own incident
 
 A verdict called every party `cleared` that it neither blamed nor suspected. Now one that shows a fault of its own in those seconds is `unknown`. That took the flaws in 1,000 checks from 36 to 22.

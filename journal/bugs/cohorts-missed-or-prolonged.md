@@ -12,4 +12,6 @@
 
 **Cost.** A tagged sender leaves one more mark in 30 reports, and a search for incidents takes at least one more round.
 
-**What is left.** Those senders may keep incidents of their own beside the cohort's. A member's own fault in the very seconds of their cohort's still names the cohort. In `TestAMembersOwnFaultIsNotPutDownToTheirCohort` the provider hit all its members, so they suffered both, and I found nothing in their reports to tell which cost more.
+**Later.** A member's own outage that began during their cohort's loss still named the cohort. An outage that interrupts lesser trouble, and both begins and ends after the cohort's fault, is now the member's own: `TestAMembersOwnFaultIsNotPutDownToTheirCohort`.
+
+**What is left.** Those senders may keep incidents of their own beside the cohort's. A member's own fault of the same kind and the same seconds as their cohort's still names the cohort.

@@ -12,4 +12,4 @@
 
 **Cost.** I saved the controls of about 1,100 fleets without tags to try this alone. The first form trusted any relay whose neighbours were hit as whole rooms, and bore out 528 questions about innocent relays against 414 before. The last bears out 224, and 25,701 about guilty ones against 25,453. Those are the fleets that it was tuned on.
 
-**What is left.** Without tags, a provider that fills one relay of a small fleet is still taken for it: `TestAnUntaggedProviderThatFillsARelayOfASmallFleetIsNotTakenForIt`. Heeding one heavily hit neighbour did not mend that.
+**Later.** Without tags, a provider that filled one relay of a small fleet was still taken for it. Heeding one heavily hit neighbour did not mend that. [Reading the timing](../echo.md) of the few who were singled out elsewhere did: `TestAnUntaggedProviderThatFillsARelayOfASmallFleetIsNotTakenForIt`.

@@ -10,6 +10,8 @@
 
 **Test.** `TestTicketsInAFaultThatManyShareGetTheirAnswer`, `TestInconclusiveIsNotRightForACohortsMember`.
 
-**What is left.** The targets are still missed: see [the figures](../../docs/accuracy.md). `TestASenderIsToldOfARelayThatFailsOneOfTheirViewers` shows one of the wrong verdicts.
+**Later.** These changes brought in three wrong verdicts, of which [two were soon fixed](acquittal-convicts-others.md). In the third, `failedSomePeople` convicted a relay that had nearly all of a provider's people. The other relays had so few rooms that their health showed nothing, and the control now says so: `TestAProviderThatSinglesPeopleOutOnOneRelayIsNotTakenForIt`.
 
-These changes brought in three more, of which [two are fixed](acquittal-convicts-others.md). `failedSomePeople` can still convict a relay that has nearly all of a provider's people: `TestAProviderThatSinglesPeopleOutOnOneRelayIsNotTakenForIt`. Without that rule, 30 new seeds had as many wrong verdicts and 0.6% fewer right ones, so it stays.
+A sender also got "No episode" when their relay failed their viewer and one of its two other rooms. Such rooms, or several in step, now leave the relay a suspect: `TestASenderIsToldOfARelayThatFailsOneOfTheirViewers`. I first took that for a twin of the viewer's downlink, but the two recordings differed.
+
+Both verdicts are now `inconclusive`. Some targets are still missed: see [the figures](../../docs/accuracy.md).

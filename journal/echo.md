@@ -1,0 +1,35 @@
+# A control reads the timing of the trouble elsewhere
+
+[The control](controls.md) compared how many were hit on each relay. That left a provider which fills one relay undecided, and so too two relays that each fail some people. In small fleets it took one for the other.
+
+One cause begins and ends everywhere together. So `relayvote/echo.go` keeps only that trouble on the other relays which kept step with the accused one's, and corrects the control by it.
+
+| the echo | the control becomes |
+| --- | --- |
+| singles people out, even without the worst other relay | `Widespread` |
+| is only whole rooms, while the accused singles many out | `Confined` |
+| singles out more than spills over | `Echoed`, not `Confined` |
+| is missing, as the other heavy trouble ended at another time | `Echoed`, not `Widespread` |
+
+The last row was the cause of seed 8123022 of `two-relays-hit-some`. Two of three relays began two seconds apart and spilled over to the third, so all three looked alike. They ended six seconds apart.
+
+## Method
+
+I saved the totals behind 68,000 questions of some 4,000 simulated fleets, each with its true cause, so that a change to the control could be tried in seconds. A small decision tree over them showed which measures tell the causes apart. The thresholds were set on those fleets, whose seeds are all under 6,000,000, but for the two of known bugs.
+
+@TABLE@
+
+## What failed
+
+| tried | outcome |
+| --- | --- |
+| Doubting a person's link if a quarter of their relay's few rooms were in step | It made 7 of the 35 tickets on real Firefox rooms `inconclusive`, as those rooms had different faults at one time. Asking for two rooms still cost 3. |
+| Counting the ticket's own room as in step whenever a peer was hit too | It mended 2 verdicts, and cost 80 right ones. |
+| A row for a viewer's outage that covers their senders' lesser loss | It did not fire in its own case. |
+| The first form of the echo | It acquitted relays that pause, and convicted the least hit of three relays that a provider had nearly emptied. |
+
+## What is left
+
+- A relay with a handful of rooms that fails one person in four is often taken for their links. That is the commonest wrong verdict.
+- A provider that has nobody on the other relays of a small fleet, or takes everybody on one relay, is still taken for that relay. So is one that takes everybody on all relays, as a failed site does.
+- The grader adds up all the stalls of one line, and a verdict names the worst single episode. So it counts a verdict as wrong that names a longer episode of somebody else's. I left the grader alone.
