@@ -3,6 +3,7 @@ package grade
 import (
 	"testing"
 
+	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/tools/sim/scenario"
 )
 
@@ -108,4 +109,18 @@ func TestARelaysLossWithinAProvidersLongerOutageDoesNotTakeTheBlame(t *testing.T
 // The provider has most of that relay's people, and hardly any elsewhere.
 func TestAProviderThatSinglesPeopleOutOnOneRelayIsNotTakenForIt(t *testing.T) {
 	holdRightOrInconclusive(t, kindsOf(t, "provider-fills-relay")[0].Build(771201, scenario.Options{}), &Plan{FinalOnly: true})
+}
+
+// The relay has three other rooms, and fails somebody in one of them. journal/echo.md says what was tried.
+func TestARelayWithFewRoomsThatFailsAFewIsNotTakenForTheirDownlinks(t *testing.T) {
+	if !knownbug.Expect(t, "peers-spared") {
+		holdOneRoom(t, "two-relays-hit-some", 5600038, 2)
+	}
+}
+
+// It has 13 people there, who are too few for their tags to prove a cohort.
+func TestAProviderWithNobodyOnTheOtherRelaysIsNotTakenForTheirRelay(t *testing.T) {
+	if !knownbug.Expect(t, "relay-other-rooms") {
+		holdOneRoom(t, "provider-fills-relay", 5600052, 0)
+	}
 }
