@@ -29,6 +29,7 @@ Their figures cannot be measured again on the very same code.
 - [premises](premises.md): One guard checked what each blame took for granted. *Superseded by [suspects](suspects.md).*
 - [suspects](suspects.md): A blame is withheld while another suspect has left its marks.
 - [other-rooms](other-rooms.md): A small room's ticket uses the evidence of other rooms on its relay. *Partly superseded by [owners-of-votes](owners-of-votes.md).*
+- [echo](echo.md): A control reads the timing of the trouble on other relays.
 - [controls](controls.md): A control tells a provider's fault from a relay's. *Partly superseded by [timing](timing.md), [cohorts](cohorts.md) and [owners-of-votes](owners-of-votes.md).*
 - [cohorts](cohorts.md): Tags show which provider, release or country shared a fault. *Partly superseded by [timing](timing.md).*
 - [timing](timing.md): When a fault began, and how far it reached, decide what counts cannot.

@@ -17,7 +17,18 @@ The last row was the cause of seed 8123022 of `two-relays-hit-some`. Two of thre
 
 I saved the totals behind 68,000 questions of some 4,000 simulated fleets, each with its true cause, so that a change to the control could be tried in seconds. A small decision tree over them showed which measures tell the causes apart. The thresholds were set on those fleets, whose seeds are all under 6,000,000, but for the two of known bugs.
 
-@TABLE@
+These are the seeds and commands of [accuracy](../docs/accuracy.md), which no step had seen. They compare `00f71367` with the echo and [the other fixes](bugs/one-stream-settled-a-doubt.md).
+
+| rooms | tickets | right before | after | wrong before | after |
+| --- | --- | --- | --- | --- | --- |
+| cohorts without tags | 54,399 | 92.48% | 95.97% | 94 | 80 |
+| cohorts with tags | 54,399 | 96.46% | 97.15% | 60 | 48 |
+| fleets | 6,789 | 99.07% | 99.13% | 2 | 0 |
+| two faults at once | 2,461 | 99.47% | 99.47% | 1 | 1 |
+| single rooms | 5,557 | 99.55% | 99.60% | 0 | 0 |
+
+On the seeds that I tuned on, the wrong verdicts fell by over half. So most of that gain was particular to those fleets, while the gain in right verdicts held. `two-relays-hit-some` has 0.55% of wrong blames both before and after.
+Without tags, false incidents rose from 23 of 3,758 to 27 of 3,974, and missed ones fell from 90 to 78. With tags they went from 15 to 17, and from 117 to 114.
 
 ## What failed
 
