@@ -10,6 +10,7 @@ import (
 
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/shard/eraser"
+	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/server/audit"
 	"example.com/freezeframe/internal/storage/backup"
 )
@@ -151,7 +152,7 @@ func checkWhole(marks, numbered []audit.Entry, from *backup.Manifest) error {
 func unnumberedSince(since time.Time, requests []audit.Entry) (kept []audit.Entry) {
 	for _, e := range requests {
 		hashed := e.RoomHash != "" || e.ParticipantHash != ""
-		if e.Erasure != 0 || e.Time.Before(since) || e.Outcome != "ok" && !hashed {
+		if e.Erasure != 0 || e.Time.Before(since) || e.Outcome != "ok" && !hashed && !namesUnfound(&e) {
 			continue
 		}
 		if hashed {
@@ -162,6 +163,13 @@ func unnumberedSince(since time.Time, requests []audit.Entry) (kept []audit.Entr
 		kept = append(kept, e)
 	}
 	return kept
+}
+
+// namesUnfound reports whether a request found nothing, and was logged with all its ids, as it was up to release 2.0.0.
+func namesUnfound(e *audit.Entry) bool {
+	code := apierr.Code(e.Outcome)
+	whole := (e.Room != "" || e.Action == "erase_person") && (e.Participant != "" || e.Action == "erase_room")
+	return whole && (code == apierr.UnknownRoom || code == apierr.UnknownParticipant)
 }
 
 // distinct returns each erasure once, with its ids if any entry has them, and the sessions of all.
