@@ -1,10 +1,14 @@
 package multiraft
 
 import (
+	"context"
+	"maps"
 	"slices"
 	"time"
 
 	"example.com/freezeframe/internal/cluster/placement"
+	"example.com/freezeframe/internal/cluster/rpc"
+	"example.com/freezeframe/internal/lib/sleep"
 )
 
 // A vouch lets an anchored copy work with the third voter, without the word of the peer that holds its anchor. If that
@@ -13,10 +17,11 @@ import (
 //
 // So a hold lapses unless the copy renews it, and a vouch waits until every hold that an absent peer may have has lapsed.
 // Most vouches need not wait. The copy's log says where it was anchored, and the operator has just vouched for that
-// log. A peer that is seen not to run holds nothing either.
+// log. A peer that is seen not to run holds nothing either. Likewise no hold need lapse while its copy is seen not to
+// run, since a vouch's wait begins only with the next start.
 
 const (
-	// holdLife outlasts a machine's reboot. A copy that is away for longer must hear both peers again.
+	// holdLife outlasts a machine's reboot. A copy whose machine is silent for longer must hear both peers again.
 	holdLife = 5 * time.Minute
 	// lapseSlack covers a renewal that is slow to arrive, and clocks that run at different rates.
 	lapseSlack = 15 * time.Second
@@ -37,6 +42,39 @@ func (g *Group) dropIfLapsed(of placement.ReplicaID) {
 	now, taken := g.node.config.now(), g.anchoring.renewals.takenAt[of]
 	if max(now.Sub(taken), now.Round(0).Sub(taken)) >= g.node.config.holdLife {
 		delete(g.anchoring.holds, of)
+	}
+}
+
+// extendHolds keeps the holds of the copies whose machines refuse connections, until ctx ends.
+func (n *Node) extendHolds(ctx context.Context) {
+	for sleep.For(ctx, holdLife/10) {
+		var copies []placement.ReplicaID
+		for _, g := range n.Groups() {
+			g.do(func() { copies = slices.AppendSeq(copies, maps.Keys(g.anchoring.holds)) })
+		}
+		nodes := map[string]placement.NodeID{}
+		for _, id := range copies {
+			nodes[n.addrOf(id)] = id.Node()
+		}
+		addrs, asked := slices.Collect(maps.Keys(nodes)), n.config.now()
+		for i, presence := range n.config.Peers.Probe(ctx, addrs) {
+			if presence == rpc.Closed {
+				n.extendHoldsOf(nodes[addrs[i]], asked)
+			}
+		}
+	}
+}
+
+func (n *Node) extendHoldsOf(stopped placement.NodeID, at time.Time) {
+	for _, g := range n.Groups() {
+		g.do(func() {
+			for id, taken := range g.anchoring.renewals.takenAt {
+				if id.Node() == stopped && taken.Before(at) {
+					g.dropIfLapsed(id)
+					g.anchoring.renewals.takenAt[id] = at
+				}
+			}
+		})
 	}
 }
 

@@ -292,6 +292,7 @@ func (g *Group) close() {
 func (n *Node) Run(clockTrusted func() bool) {
 	ctx, stop := context.WithCancel(context.Background())
 	n.stop = stop
+	n.ticking.Go(func() { n.extendHolds(ctx) })
 	n.ticking.Go(func() {
 		next := time.NewTimer(0)
 		defer next.Stop()

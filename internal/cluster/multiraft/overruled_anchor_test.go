@@ -107,3 +107,19 @@ func TestAHoldLastsForAsLongAsItIsRenewed(t *testing.T) {
 		}
 	})
 }
+
+func TestAHoldLastsForAsLongAsItsCopyIsSeenNotToRun(t *testing.T) {
+	simulateLong(t, func(s *simulation) {
+		dead, b, c := s.cast()
+		s.crash(dead)
+		s.run(4 * simulatedAnchorTicks)
+		stopped := b.group().id.Node()
+		s.crash(b)
+		for range 6 {
+			s.run(int(simulatedHoldLife / 2 / tick))
+			c.node.extendHoldsOf(stopped, c.node.config.now())
+		}
+		s.start(b)
+		s.expectProgress()
+	})
+}
