@@ -3,14 +3,17 @@ package fanout
 import (
 	"context"
 	"log/slog"
+	"slices"
 
+	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane/scan"
 )
 
 // EraseUndoneRoom is EraseAgain for a room in the backup of a cluster that a release before 4.0.0 had restored, and that
 // may have served without repeating the erasure. If a later meeting has joined the erased one there, the two cannot be
 // parted. The later one must not be lost, so the earlier one then loses only its names.
-func (r *Router) EraseUndoneRoom(ctx context.Context, room string, at int64) error {
+// The erased sessions, where they are known, keep one that was registered ahead from passing for a later meeting.
+func (r *Router) EraseUndoneRoom(ctx context.Context, room string, at int64, erased []command.ErasedSession) error {
 	standing, err := r.newErasure(room, "", at).look(ctx)
 	if err != nil {
 		return err
@@ -24,7 +27,8 @@ func (r *Router) EraseUndoneRoom(ctx context.Context, room string, at int64) err
 	}
 	earlier, wentOn := map[string]bool{}, false
 	for _, m := range found.People {
-		if m.From > at {
+		wasAhead := func(s command.ErasedSession) bool { return s.JoinedAt == m.From }
+		if m.From > at && !slices.ContainsFunc(erased, wasAhead) {
 			wentOn = true
 		} else if m.Name != "" {
 			earlier[m.Participant] = true

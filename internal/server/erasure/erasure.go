@@ -54,7 +54,7 @@ type Rooms interface {
 	Stays(ctx context.Context, q *scan.StaysQuestion) (scan.Stays, error)
 
 	EraseAgain(ctx context.Context, room, participant string, at int64) error
-	EraseUndoneRoom(ctx context.Context, room string, at int64) error
+	EraseUndoneRoom(ctx context.Context, room string, at int64, erased []command.ErasedSession) error
 	Identify(ctx context.Context, hashes eraser.Hashes, at int64) (eraser.Identified, error)
 	BarHashed(ctx context.Context, hashes eraser.Hashes, at int64) error
 	BuryAgain(ctx context.Context, sessions []command.ErasedSession, at int64) error

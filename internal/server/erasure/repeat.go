@@ -141,7 +141,7 @@ func (e *Eraser) repeat(ctx context.Context, x Erasure, undoneBefore int64) erro
 	}
 	switch {
 	case inRoom && !ofName && x.At < undoneBefore:
-		return e.Rooms.EraseUndoneRoom(ctx, x.Room, x.At)
+		return e.Rooms.EraseUndoneRoom(ctx, x.Room, x.At, x.Sessions)
 	case inRoom:
 		return e.Rooms.EraseAgain(ctx, x.Room, x.Participant, x.At)
 	}

@@ -12,6 +12,7 @@ import (
 
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/server/auth"
 	"example.com/freezeframe/internal/server/node"
 )
@@ -44,17 +45,39 @@ func restoreGives(t *testing.T, old *placement.Map, backup string, as placement.
 	return fmt.Sprint("takes tokens: ", c.takesTokensOf(old))
 }
 
-func TestARehearsalThatCannotReachItsClusterRefusesThatClustersTokens(t *testing.T) {
-	t.Parallel()
-	c := start(t, 1, node.Config{})
-	old, _ := c.nodes[0].Route.Map()
-	backup := c.backupFile()
-	cutOff := node.Config{Dial: func(ctx context.Context, to string) (net.Conn, error) {
+// outOfReach configures a node that cannot reach c.
+func (c *cluster) outOfReach() node.Config {
+	return node.Config{Dial: func(ctx context.Context, to string) (net.Conn, error) {
 		if slices.Contains(c.configs[0].Peers, to) {
 			return nil, syscall.EHOSTUNREACH
 		}
 		return new(net.Dialer).DialContext(ctx, "tcp", to)
 	}}
+}
+
+// See journal/bugs/unreachable-rehearsal.md.
+func TestASecondRestoreOfABackupTakesTheTokensOfAFirstThatWasUnsure(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expect(t, "takes tokens: false") {
+		return
+	}
+	c := start(t, 1, node.Config{})
+	backup := c.backupFile()
+	c.down()
+	unsure := restore(t, backup, nil, 1, c.outOfReach())
+	first, _ := unsure.nodes[0].Route.Map()
+	unsure.down()
+	if got := restoreGives(t, first, backup, placement.Replacement, node.Config{}); got != "takes tokens: true" {
+		t.Error(got)
+	}
+}
+
+func TestARehearsalThatCannotReachItsClusterRefusesThatClustersTokens(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, node.Config{})
+	old, _ := c.nodes[0].Route.Map()
+	backup := c.backupFile()
+	cutOff := c.outOfReach()
 	expect := func(what, backup string, as placement.Purpose, config node.Config, want string) {
 		t.Helper()
 		if got := restoreGives(t, old, backup, as, config); !strings.Contains(got, want) {

@@ -9,6 +9,7 @@ import (
 
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/cluster/shard/eraser"
+	"example.com/freezeframe/internal/cluster/shard/tombstone"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/server/audit"
@@ -42,9 +43,11 @@ func TestANodeThatHasLostDataRepeatsTheListedErasures(t *testing.T) {
 	c := start(t, 1, node.Config{})
 	n := c.nodes[0]
 	for _, room := range []string{"erased", "reused"} {
-		c.send(room, annaIn("a"))
+		ahead := annaIn("ahead")
+		ahead.JoinedAt = time.Now().Add(10 * time.Minute).UnixMilli()
+		c.send(room, annaIn("a"), ahead)
 		at := time.Now().UnixMilli() + 1
-		listed := command.ListedErasure{At: at, Room: eraser.HashOf(room).String()}
+		listed := command.ListedErasure{At: at, Room: eraser.HashOf(room).String(), Sessions: []command.ErasedSession{tombstone.Describe(room, &ahead, at)}}
 		must(n.Router.ListErasures(c.ctx, &command.ListErasures{Erasures: []command.ListedErasure{listed}}))
 		if room == "reused" {
 			c.send(room, report.Session{ID: "next", Participant: "u-next", Name: "Grace Next", JoinedAt: at + 1})
