@@ -243,7 +243,10 @@ func compareTotals(q Question, reads Seconds, totals []Tally) Control {
 		control = Echoed
 	}
 	echo := echoOf(&own, others)
-	control = echo.corrects(control, &own)
+	// While healthy clients may be gathering their reports, the echo is louder than it will be, and no end has been seen. So it acquits nobody yet.
+	if corrected := echo.corrects(control, &own); corrected != Widespread || q.Gathering.Empty() {
+		control = corrected
+	}
 	if control == Echoed && own.failed() {
 		return Engulfed
 	}

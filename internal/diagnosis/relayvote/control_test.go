@@ -82,3 +82,11 @@ func TestAProviderThatTakesWholeRoomsShowsInTheOthers(t *testing.T) {
 		t.Errorf("got %d, want %d", got, Engulfed)
 	}
 }
+
+func TestAnEchoAcquitsNoRelayWhileReportsMayBeGathered(t *testing.T) {
+	pieces := piecesOf([]fleet{{1, 12, 12, 8, 30, 40}, {3, 12, 12, 3, 30, 40}})
+	episode := clock.Span{From: 30_000, To: 33_000}
+	if got := Compare(Question{Relay: "r0", Episode: episode, Gathering: episode}, Seconds{Next: 33}, pieces); got != Echoed {
+		t.Errorf("got %d, want %d", got, Echoed)
+	}
+}
