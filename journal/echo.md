@@ -21,7 +21,7 @@ These are the seeds and commands of [accuracy](../docs/accuracy.md), which no st
 
 | rooms | tickets | right before | after | wrong before | after |
 | --- | --- | --- | --- | --- | --- |
-| cohorts without tags | 54,399 | 92.48% | 95.97% | 94 | 80 |
+| cohorts without tags | 54,399 | 92.48% | 95.96% | 94 | 80 |
 | cohorts with tags | 54,399 | 96.46% | 97.15% | 60 | 48 |
 | fleets | 6,789 | 99.07% | 99.13% | 2 | 0 |
 | two faults at once | 2,461 | 99.47% | 99.47% | 1 | 1 |
@@ -38,9 +38,11 @@ Without tags, false incidents rose from 23 of 3,758 to 27 of 3,974, and missed o
 | Counting the ticket's own room as in step whenever a peer was hit too | It mended 2 verdicts, and cost 80 right ones. |
 | A row for a viewer's outage that covers their senders' lesser loss | It did not fire in its own case. |
 | The first form of the echo | It acquitted relays that pause, and convicted the least hit of three relays that a provider had nearly emptied. |
+| Letting the echo acquit in a fault's first seconds | Troubled clients report first, so a relay's blip was blamed on senders. It now waits: `TestAnEchoAcquitsNoRelayWhileReportsMayBeGathered`. |
 
 ## What is left
 
+- [Gathering](gatherers.md) still adds 11 wrong blames to the 99,693 early verdicts of seeds 401 to 414, and a false incident. It also adds one "no episode", which it did not before. I did not find which change brought that in.
 - A relay with a handful of rooms that fails one person in four is often taken for their links. That is the commonest wrong verdict.
 - A provider that has nobody on the other relays of a small fleet, or takes everybody on one relay, is still taken for that relay. So is one that takes everybody on all relays, as a failed site does.
 - The grader adds up all the stalls of one line, and a verdict names the worst single episode. So it counts a verdict as wrong that names a longer episode of somebody else's. I left the grader alone.
