@@ -35,6 +35,6 @@ This had been rejected because every vouch would have to wait. But the copy's lo
 
 **Tests.** `TestAPeerThatMissedAVouchLetsNoRolledBackCopyThrough` fails without the lapse, and without the wait. The wide simulation used to spare a disk while an overruled anchor was held. It no longer does, and passed 600 seeds with a vouch in each.
 
-**Cost.** A restart beside a dead node needs a vouch if it takes over five minutes. A vouch waits up to 5 min 15 s if the copy was anchored to a machine that is now silent. What follows a vouch now rests on clocks that run at about the same rate.
+**Cost.** A restart beside a dead node needs a vouch if its machine is silent for over five minutes, so `TestACopyWhoseMachineWasLongSilentNeedsNoOperatorBesideADeadPeer` is expected to fail. At first any restart that slow did, as an independent test of this fix pointed out, so a closed port now renews the hold: `TestAHoldLastsForAsLongAsItsCopyIsSeenNotToRun`. A vouch waits up to 5 min 15 s if the copy was anchored to a machine that is now silent. What follows a vouch now rests on clocks that run at about the same rate.
 
-**What is left.** A firewall that refuses connections makes a running node look stopped, and `--accept-loss` does not wait. The loss then still needs the cut, the vouch, a death, the rollback and the healing, all within five minutes. `TestAPeerBehindAFirewallThatRefusesLetsNoRolledBackCopyThrough` shows it, and is expected to fail. Waiting for a closed port too would end that, and would add five minutes to a common outage: nodes are stopped in turn, and the last does not start again.
+**What is left.** A firewall that refuses connections makes a running node look stopped, and `--accept-loss` does not wait. The loss then still needs the cut, the vouch, a death, the rollback and the healing. Unless the holder is refused too, all must come within five minutes. `TestAPeerBehindAFirewallThatRefusesLetsNoRolledBackCopyThrough` shows it, and is expected to fail. Waiting for a closed port too would end that, and would add five minutes to a common outage: nodes are stopped in turn, and the last does not start again.

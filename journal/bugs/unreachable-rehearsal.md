@@ -13,3 +13,5 @@
 **Cost.** A real restore on new addresses, whose old machines are silent, needs `--as replacement` or new tokens for the sessions that are under way.
 
 **What failed, or is left.** At first `init` refused in doubt, which broke a real restore as the manual types it. So a rehearsal that is cut off still posts to the webhook and writes to the archive. Founding a trial in doubt is not safe either: after a real disaster it takes registrations and reports, and must then be thrown away. A firewall that refuses connections still looks like stopped nodes. So does a silent cluster, to a rehearsal on a former member's address that is given no audit logs.
+
+An independent test of this fix found that a second restore of the first backup refused the tokens of an unsure one, as only that one's own backups named their origin. Its audit logs now do too: `TestASecondRestoreOfABackupTakesTheTokensOfAFirstThatWasUnsure`.

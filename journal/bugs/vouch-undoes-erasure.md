@@ -14,7 +14,7 @@
 
 ## In the running cluster
 
-**Fix.** A node that is vouched for notes that on its disk. Once its copies serve, it reads its own audit files, and repeats the erasures that the list lacks. If it had lost data, it also repeats the list's erasures of the last day, as another shard may have lost them, and is not ready meanwhile. A room in which a later meeting has begun loses only the earlier one's names.
+**Fix.** A node that is vouched for notes that on its disk. Once its copies serve, it reads its own audit files, and repeats the erasures that the list lacks. If it had lost data, it also repeats the list's erasures of the last day, as another shard may have lost them, and is not ready meanwhile. A room in which a later meeting has begun loses only the earlier one's names. An independent test found that a session which was registered ahead passed for such a meeting, so the erasure's own sessions now rule that out.
 
 **Tests.** `TestAnErasureOutlivesTheDisksOfBothCopiesThatMadeIt` and `TestANodeThatHasLostDataRepeatsTheListedErasures`.
 

@@ -123,3 +123,21 @@ func TestAHoldLastsForAsLongAsItsCopyIsSeenNotToRun(t *testing.T) {
 		s.expectProgress()
 	})
 }
+
+// To b and c, this is the twin of TestAPeerThatMissedAVouchLetsNoRolledBackCopyThrough. See journal/bugs/stale-anchor.md.
+func TestACopyWhoseMachineWasLongSilentNeedsNoOperatorBesideADeadPeer(t *testing.T) {
+	if knownbug.Expect(t, "it needs an operator") {
+		return
+	}
+	s := newSimulation(t, 0)
+	a, b, _ := s.strand()
+	s.crash(a)
+	s.crash(b)
+	s.run(int((simulatedHoldLife + lapseSlack) / tick))
+	s.heal()
+	s.start(b)
+	s.run(200)
+	if b.group().NeedsVouch() {
+		t.Error("it needs an operator")
+	}
+}

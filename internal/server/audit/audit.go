@@ -50,13 +50,14 @@ type Entry struct {
 	Erasure uint64 `json:"erasure,omitzero"`
 	// Sessions has hashes of those whose name an erasure took.
 	Sessions []byte `json:"sessions,omitzero"`
-	// Only a node's statements have the rest. Cluster, Origin and Founded, in Unix ms, are as in its map, and say whose numbers those are.
+	// Only a node's statements have the rest. Cluster, Origin, TokenOrigin and Founded, in Unix ms, are as in its map, and say whose numbers those are.
 	// Nodes are the members as of MapVersion.
-	Cluster    uint64   `json:"cluster,omitzero,string"`
-	Origin     uint64   `json:"origin,omitzero,string"`
-	Founded    int64    `json:"founded,omitzero"`
-	Nodes      []string `json:"nodes,omitzero"`
-	MapVersion uint64   `json:"map_version,omitzero"`
+	Cluster     uint64   `json:"cluster,omitzero,string"`
+	Origin      uint64   `json:"origin,omitzero,string"`
+	TokenOrigin uint64   `json:"token_origin,omitzero,string"`
+	Founded     int64    `json:"founded,omitzero"`
+	Nodes       []string `json:"nodes,omitzero"`
+	MapVersion  uint64   `json:"map_version,omitzero"`
 	// Outcome is "ok", or the code of the refusal.
 	Outcome string `json:"outcome"`
 }

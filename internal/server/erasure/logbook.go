@@ -112,7 +112,7 @@ func (b *Logbook) catchUp(ctx context.Context, news []Erasure) error {
 	if era := b.log.Era(); era != p.era {
 		p = progress{era: era}
 	}
-	stamp := audit.Entry{Who: b.node, Role: "node", Cluster: m.Cluster, Origin: m.Origin(), Founded: m.Lineage.Founded, Outcome: "ok"}
+	stamp := audit.Entry{Who: b.node, Role: "node", Cluster: m.Cluster, Origin: m.Origin(), TokenOrigin: m.Lineage.TokenOrigin, Founded: m.Lineage.Founded, Outcome: "ok"}
 	known := membersOf(m)
 	// Those that were logged before their news came lack their ids.
 	lines := slices.DeleteFunc(slices.Clone(news), func(e Erasure) bool { return e.Number > p.logged || !e.HasIDs() })

@@ -24,17 +24,19 @@ type Owed struct {
 	UndoneBefore int64
 	// Nodes are the last members that the logs name. The backup may name earlier ones, or none.
 	Nodes []string `cbor:",omitempty"`
+	// TokenOrigin is that of the last cluster to have served, which may be younger than the backup.
+	TokenOrigin uint64 `cbor:",omitempty"`
 	// Doubt, if set, says why the erasures may be repeated only on the operator's word.
 	Doubt error `cbor:"-"`
 }
 
-// LoggedNodes returns the Nodes of an encoded Owed, which may be empty.
-func LoggedNodes(encoded []byte) ([]string, error) {
+// LoggedCluster returns the Nodes and the TokenOrigin of an encoded Owed, which may be empty.
+func LoggedCluster(encoded []byte) (nodes []string, tokenOrigin uint64, _ error) {
 	if len(encoded) == 0 {
-		return nil, nil
+		return nil, 0, nil
 	}
 	owed, err := decodeOwed(encoded)
-	return owed.Nodes, err
+	return owed.Nodes, owed.TokenOrigin, err
 }
 
 // ReadLogs finds what a backup is owed in audit logs, and in the files that they were rotated into.
@@ -67,9 +69,12 @@ func ReadLogs(logs []string, from *backup.Manifest) (*Owed, error) {
 	}
 	line := lineOf(slices.Concat(marks, numbered), from)
 	since, owed := from.LacksErasuresFrom(), new(Owed)
-	for _, c := range line.ends(from) {
+	for i, c := range line.ends(from) {
 		if err := checkWhole(ofCluster(marks, c.id), ofCluster(numbered, c.id), from); err != nil {
 			return nil, c.explain(err, from)
+		}
+		if i == 0 { // a younger one has run beside it, as a rehearsal does
+			owed.TokenOrigin = ofCluster(marks, c.id)[0].TokenOrigin
 		}
 		owed.Nodes = append(owed.Nodes, latestNodes(ofCluster(marks, c.id))...)
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -65,7 +66,7 @@ func describeBackup(file io.ReaderAt, size int64, erasures []byte) (*membership.
 	if err != nil {
 		return nil, err
 	}
-	logged, err := erasure.LoggedNodes(erasures)
+	logged, tokenOrigin, err := erasure.LoggedCluster(erasures)
 	if err != nil {
 		return nil, fmt.Errorf("its erasures are damaged: %w", err)
 	}
@@ -74,7 +75,7 @@ func describeBackup(file io.ReaderAt, size int64, erasures []byte) (*membership.
 	}
 	refers, err := from.RefersToArchive()
 	return &membership.Backup{
-		Source: placement.Source(from.Source()), Origin: from.Origin, TokenOrigin: from.TokenOrigin,
+		Source: placement.Source(from.Source()), Origin: from.Origin, TokenOrigin: cmp.Or(tokenOrigin, from.TokenOrigin),
 		Members: slices.Compact(slices.Sorted(slices.Values(logged))), FormerMembers: from.Members,
 		Shards: from.Shards, FoundingShards: from.FoundingShards, Snapshot: from.Snapshot,
 		Needs: membership.Needs{Archive: refers, Edges: from.Edges}, Erasures: erasures,

@@ -12,7 +12,6 @@ import (
 
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/shard/command"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/server/auth"
 	"example.com/freezeframe/internal/server/node"
 )
@@ -55,20 +54,17 @@ func (c *cluster) outOfReach() node.Config {
 	}}
 }
 
-// See journal/bugs/unreachable-rehearsal.md.
 func TestASecondRestoreOfABackupTakesTheTokensOfAFirstThatWasUnsure(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expect(t, "takes tokens: false") {
-		return
-	}
 	c := start(t, 1, node.Config{})
 	backup := c.backupFile()
 	c.down()
 	unsure := restore(t, backup, nil, 1, c.outOfReach())
 	first, _ := unsure.nodes[0].Route.Map()
+	unsure.eraseAndLog("unknown", "") // so that its log is sure to have a mark
 	unsure.down()
-	if got := restoreGives(t, first, backup, placement.Replacement, node.Config{}); got != "takes tokens: true" {
-		t.Error(got)
+	if !unsure.restored(backup, node.Config{}).takesTokensOf(first) {
+		t.Error("the second restore refuses the first one's tokens")
 	}
 }
 
