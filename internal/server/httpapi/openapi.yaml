@@ -846,7 +846,7 @@ paths:
       summary: Found a cluster of this node and its peers. It is 409 if one of them is not empty, and 503 if one does not answer
       security: [{operatorKey: []}]
       parameters:
-        - {name: as, in: query, description: "What a restore is for. Without it, one that cannot tell whether the backup's cluster still runs gets 400.", schema: {type: string, enum: [trial, replacement]}}
+        - {name: as, in: query, description: "What a restore is for. Without it, one that cannot tell whether the backup's cluster still runs refuses that cluster's tokens.", schema: {type: string, enum: [trial, replacement]}}
       requestBody:
         description: Only for a restore. The parts must come in this order.
         content:
@@ -868,6 +868,7 @@ paths:
                   done: {type: boolean}
                   still_running: {type: array, items: {type: string}, description: The peer addresses at which the backup's cluster still answers.}
                   trial: {type: boolean, description: "That cluster goes on. So this one is a trial, and refuses its tokens."}
+                  silent: {type: array, items: {type: string}, description: "That cluster may still run at these addresses. So this one replaces it, but refuses its tokens."}
                   unsought: {type: boolean, description: "Nothing named that cluster's nodes, so this one replaces it without having looked for it."}
         default: {$ref: "#/components/responses/Error"}
   /v1/backup:
