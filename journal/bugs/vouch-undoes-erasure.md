@@ -14,7 +14,7 @@
 
 ## In the running cluster
 
-**Fix.** A node that is vouched for notes that on its disk. Once its copies serve, it reads its own audit files, and repeats the erasures that the list lacks. If it had lost data, it also repeats the list's erasures of the last day, as another shard may have lost them, and is not ready meanwhile. A room in which a later meeting has begun loses only the earlier one's names. An independent test found that a session which was registered ahead passed for such a meeting, so the erasure's own sessions now rule that out.
+**Fix.** A node that is vouched for notes that on its disk. Once its copies serve, it reads its own audit files, and repeats the erasures that the list lacks. If it had lost data, it also repeats the list's erasures of the last day, as another shard may have lost them, and is not ready meanwhile. A room in which a later meeting has begun loses only the earlier one's names. An independent test found that a session which was registered ahead passed for such a meeting, so the erasure's own sessions now rule that out. It also found that an erasure which had got 404 was repeated, and took a name that was registered later. So only those are repeated whose ids the node's log has, which leaves out any that it only caught up on.
 
 **Tests.** `TestAnErasureOutlivesTheDisksOfBothCopiesThatMadeIt` and `TestANodeThatHasLostDataRepeatsTheListedErasures`.
 

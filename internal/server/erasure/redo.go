@@ -35,7 +35,9 @@ func (e *Eraser) Redo(ctx context.Context, logs []string, lostData bool) error {
 	kept, all := len(distinct(listed)), distinct(slices.Concat(listed, logged))
 	lost, since := all[kept:], e.Now().Add(-missedFor).UnixMilli()
 	recent := slices.DeleteFunc(all[:kept], func(x Erasure) bool { return !lostData || x.At < since })
-	if err := e.repeatAll(ctx, &Owed{Erasures: slices.Concat(lost, recent), UndoneBefore: math.MaxInt64}); err != nil {
+	// One without ids may have found nothing. It then left no tombstone, and a repeat would take what was registered after it.
+	confirmed := slices.DeleteFunc(slices.Concat(lost, recent), func(x Erasure) bool { return !x.HasIDs() })
+	if err := e.repeatAll(ctx, &Owed{Erasures: confirmed, UndoneBefore: math.MaxInt64}); err != nil {
 		return err
 	}
 	if len(lost) > 0 {

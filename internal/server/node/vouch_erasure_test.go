@@ -37,23 +37,30 @@ func TestAnErasureOutlivesBothCopiesWhoseAuditLogsArePipes(t *testing.T) {
 	loseBothCopiesOfAnErasure(t, c)
 }
 
-// The list has two erasures that their rooms' shards have lost. A later meeting has begun in one of the rooms.
+// The list has two erasures that their rooms' shards have lost, and one that found nothing. A later meeting has begun in one room.
 func TestANodeThatHasLostDataRepeatsTheListedErasures(t *testing.T) {
 	t.Parallel()
 	c := start(t, 1, node.Config{})
 	n := c.nodes[0]
-	for _, room := range []string{"erased", "reused"} {
+	log := c.newAuditLog()
+	for _, room := range []string{"erased", "reused", "refused"} {
 		ahead := annaIn("ahead")
 		ahead.JoinedAt = time.Now().Add(10 * time.Minute).UnixMilli()
 		c.send(room, annaIn("a"), ahead)
 		at := time.Now().UnixMilli() + 1
 		listed := command.ListedErasure{At: at, Room: eraser.HashOf(room).String(), Sessions: []command.ErasedSession{tombstone.Describe(room, &ahead, at)}}
-		must(n.Router.ListErasures(c.ctx, &command.ListErasures{Erasures: []command.ListedErasure{listed}}))
+		number := must(n.Router.ListErasures(c.ctx, &command.ListErasures{Erasures: []command.ListedErasure{listed}}))
+		if room != "refused" {
+			check(t, log.Keep(c.ctx, []audit.Entry{{Action: "erased", Cluster: n.Route.Cluster(), Erasure: number, From: at, Room: room, RoomHash: listed.Room}}))
+		}
 		if room == "reused" {
 			c.send(room, report.Session{ID: "next", Participant: "u-next", Name: "Grace Next", JoinedAt: at + 1})
 		}
 	}
-	check(t, n.Eraser.Redo(c.ctx, nil, true))
+	check(t, n.Eraser.Redo(c.ctx, c.auditLogs, true))
+	if !strings.Contains(c.text("refused"), "Kowalska") {
+		t.Error("an erasure that was refused has been made")
+	}
 	if erased, reused := c.text("erased"), c.text("reused"); erased != "" || strings.Contains(reused, "Kowalska") || !strings.Contains(reused, "Grace") {
 		t.Errorf("the rooms have %q and %q", erased, reused)
 	}
