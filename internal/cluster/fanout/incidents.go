@@ -55,25 +55,30 @@ func (r *Router) ShardOfIncidents(ctx context.Context, subject incident.Subject)
 
 // Incidents returns a page from all shards, or an error.
 func (r *Router) Incidents(ctx context.Context, f *incident.Filter) ([]incident.Incident, error) {
-	found, failures := r.listIncidents(ctx, f)
-	if len(failures) > 0 {
-		return nil, failures[slices.Min(slices.Collect(maps.Keys(failures)))]
+	list, err := r.ListIncidents(ctx, f, false)
+	return list.Incidents, err
+}
+
+// ListIncidents also says what the page lacks. A partial one is from the shards that answer soon.
+func (r *Router) ListIncidents(ctx context.Context, f *incident.Filter, partial bool) (incident.List, error) {
+	if partial {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, partialWait)
+		defer cancel()
 	}
-	return found, nil
+	list, failures := r.listIncidents(ctx, f)
+	list.MissingShards = slices.Sorted(maps.Keys(failures))
+	if len(failures) > 0 && !partial {
+		return incident.List{}, failures[list.MissingShards[0]]
+	}
+	return list, nil
 }
 
-// SomeIncidents returns a page from the shards that answer soon, and the others' numbers in order.
-func (r *Router) SomeIncidents(ctx context.Context, f *incident.Filter) (found []incident.Incident, missing []uint32) {
-	ctx, cancel := context.WithTimeout(ctx, partialWait)
-	defer cancel()
-	found, failures := r.listIncidents(ctx, f)
-	return found, slices.Sorted(maps.Keys(failures))
-}
-
-// shardIncidents is one shard's part of a list, and how many shards it knew of afterwards.
+// shardIncidents is one shard's part of a list, and how many shards it knew of afterwards. It has none from before Expired.
 type shardIncidents struct {
-	Found  *[]incident.Incident
-	Shards int
+	Found   *[]incident.Incident
+	Shards  int
+	Expired int64
 }
 
 func incidentsOn(replica *shard.Shard, f *incident.Filter) (*shardIncidents, error) {
@@ -81,11 +86,11 @@ func incidentsOn(replica *shard.Shard, f *incident.Filter) (*shardIncidents, err
 	if err != nil {
 		return nil, err
 	}
-	return &shardIncidents{Found: found, Shards: replica.Settings().Shards}, nil
+	return &shardIncidents{Found: found, Shards: replica.Settings().Shards, Expired: replica.LogTime().Expired}, nil
 }
 
 // listIncidents also says why shards gave nothing. Those that this process's map lacks are among them.
-func (r *Router) listIncidents(ctx context.Context, f *incident.Filter) (found []incident.Incident, failures map[uint32]error) {
+func (r *Router) listIncidents(ctx context.Context, f *incident.Filter) (list incident.List, failures map[uint32]error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	shards := r.cluster.Shards()
@@ -97,13 +102,17 @@ func (r *Router) listIncidents(ctx context.Context, f *incident.Filter) (found [
 			continue
 		}
 		if got.reply.Found != nil {
-			found = append(found, *got.reply.Found...)
+			list.Incidents = append(list.Incidents, *got.reply.Found...)
+		}
+		if got.reply.Expired > f.Span.From {
+			list.ExpiredBefore = max(list.ExpiredBefore, got.reply.Expired)
 		}
 		for id := shards; id < got.reply.Shards; id++ {
 			failures[uint32(id)] = errShardsAdded
 		}
 	}
-	return f.Page(found), failures
+	list.Incidents = f.Page(list.Incidents)
+	return list, failures
 }
 
 // checkAllAsked refuses a list from so many shards if any of them knows of more, as when this process's map is old.

@@ -33,3 +33,12 @@ func (f *Filter) Page(found []Incident) []Incident {
 	slices.SortFunc(found, Newest)
 	return found[:min(len(found), f.Limit)]
 }
+
+// List is a page of incidents, and what it lacks.
+type List struct {
+	Incidents []Incident
+	// MissingShards are those that were out of reach, in order.
+	MissingShards []uint32
+	// ExpiredBefore is set if the span that was asked for begins before it. Incidents that began earlier may have expired.
+	ExpiredBefore int64
+}

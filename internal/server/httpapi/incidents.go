@@ -19,8 +19,8 @@ const defaultIncidents, mostIncidents = 100, 1000
 // Overview is what is known over all rooms.
 type Overview interface {
 	Incidents(ctx context.Context, f *incident.Filter) ([]incident.Incident, error)
-	// SomeIncidents leaves out the shards that are out of reach, and returns their numbers.
-	SomeIncidents(ctx context.Context, f *incident.Filter) (found []incident.Incident, missing []uint32)
+	// ListIncidents also says what the list lacks. A partial one leaves out the shards that are out of reach.
+	ListIncidents(ctx context.Context, f *incident.Filter, partial bool) (incident.List, error)
 	RelaysNow(ctx context.Context) (*query.RelayList, error)
 }
 
@@ -87,20 +87,17 @@ func (s *Server) incidents(w http.ResponseWriter, c *call) error {
 	if partial != "" && partial != "true" && partial != "false" {
 		return apierr.New(apierr.Invalid, "partial must be true, false or absent")
 	}
-	return s.overview(w, c, func(ctx context.Context) (_ any, err error) {
+	return s.overview(w, c, func(ctx context.Context) (any, error) {
 		var page struct {
-			Incidents []incident.Incident `json:"incidents"`
-			Next      string              `json:"next,omitzero"`
-			Gap       *gap                `json:"gap,omitzero"`
+			Incidents     []incident.Incident `json:"incidents"`
+			Next          string              `json:"next,omitzero"`
+			Gap           *gap                `json:"gap,omitzero"`
+			ExpiredBefore int64               `json:"expired_before,omitzero"`
 		}
 		size := f.Limit
 		f.Limit++
-		if partial == "true" {
-			found, missing := s.Rooms.SomeIncidents(ctx, f)
-			page.Incidents, page.Gap = found, gapOf(missing)
-		} else {
-			page.Incidents, err = s.Rooms.Incidents(ctx, f)
-		}
+		list, err := s.Rooms.ListIncidents(ctx, f, partial == "true")
+		page.Incidents, page.Gap, page.ExpiredBefore = list.Incidents, gapOf(list.MissingShards), list.ExpiredBefore
 		if len(page.Incidents) > size {
 			last := page.Incidents[size-1]
 			page.Incidents, page.Next = page.Incidents[:size], fmt.Sprintf("%d.%s", last.Start, last.ID)

@@ -16,8 +16,19 @@ func (*fake) RelaysNow(context.Context) (*query.RelayList, error) {
 	return query.ListRelays(relayvote.Seconds{First: 1, Next: 2}, map[string][]relayvote.Result{"fra-3": {{Rooms: 2, Compared: 5}}}), nil
 }
 
-func (*fake) SomeIncidents(context.Context, *incident.Filter) ([]incident.Incident, []uint32) {
-	return nil, []uint32{0, 7}
+func (f *fake) ListIncidents(ctx context.Context, filter *incident.Filter, partial bool) (incident.List, error) {
+	if partial {
+		return incident.List{MissingShards: []uint32{0, 7}}, nil
+	}
+	found, err := f.Incidents(ctx, filter)
+	return incident.List{Incidents: found, ExpiredBefore: 1000}, err
+}
+
+func TestAListOfIncidentsSaysWhatHasExpired(t *testing.T) {
+	b := newRig(t)
+	if got := b.do("GET /v1/incidents", b.as(auth.Agent), ""); !strings.Contains(got.Body.String(), `"expired_before":1000`) {
+		t.Errorf("it gives %d: %s", got.Code, got.Body)
+	}
 }
 
 func TestOnlyAPartialListOfIncidentsHasAGap(t *testing.T) {

@@ -571,6 +571,7 @@ paths:
                 properties:
                   incidents: {type: array, items: {$ref: "#/components/schemas/Incident"}}
                   next: {type: string, description: Absent on the last page.}
+                  expired_before: {type: integer, description: "Present if the span reaches back beyond the retention. Incidents that began before this time may have expired, and are then not listed."}
                   gap:
                     type: object
                     description: What a partial list lacks. It is absent if the list is whole.
