@@ -97,6 +97,9 @@ func TestATroubleSinceSomeTimeInUnknownWordsIsNotSetAside(t *testing.T) {
 		"Nothing works since 20:52. Room 1, meeting at 20:17.",
 		"Nothing works since 20:40. Room 1, meeting at 20:17.",
 		"The video hasn't been stable since 20:40. Room 1, meeting at 20:17.",
+		"It doesn't work well since 20:52. Room 1, meeting at 20:17.",
+		"It does not work since 20:52. Room 1, meeting at 20:17.",
+		"Nothing is ok since 20:52. Room 1, meeting at 20:17.",
 		"Seit 20:40 kein Ton. Raum 1, Termin um 20:17.",
 	} {
 		v, err := d.Ask(t.Context(), text, "", query.Options{At: at(2460), Participant: "u-001"})

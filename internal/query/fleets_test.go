@@ -13,7 +13,9 @@ import (
 // Each room has a second sender on another network. Were all senders hit, nothing would tell their provider from their relays.
 func TestACohortIsFoundIfOnlyWhatItsMembersSendFails(t *testing.T) {
 	m := meeting{people: 4, senders: 2, seconds: 70, noCameras: true, uplink: map[int]runs{0: {{35, 50}}}}
-	expectIncident(t, incidentsOfAProvider(t, m, 0), verdict.Cohort)
+	if got := incidentsOfAProvider(t, m, 0); len(got) != 1 || got[0].Side != verdict.Cohort {
+		t.Errorf("the fault has %d incidents: %+v", len(got), got)
+	}
 }
 
 func TestNoCohortIsFoundIfAllSendersFailAlike(t *testing.T) {

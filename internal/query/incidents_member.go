@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -14,16 +13,14 @@ import (
 	"example.com/freezeframe/report"
 )
 
-// A provider that fails both ways takes each of its senders from their audience. That is one fault, and the cohort's incident tells of it.
+// A provider whose way up fails takes each of its senders from their audience. That is one fault, and the cohort's incident tells of it.
 //
-// The search for cohorts reads every shard, and would make each sender's incident wait for all relays. So it is the last of three
-// steps, and each is taken only if the one before leaves a doubt: the room, the other rooms on the sender's relay, and the control.
-// A room that is large enough to clear its relay by itself therefore keeps its sender's incident.
+// The search for cohorts reads every shard, and would make each sender's incident wait for all relays. So it is made only
+// for a sender with tags, and only if other rooms had trouble too, both on the sender's relay and on others.
 
-// partOfCohortsFault reports whether an incident is that of a sender whose cohort failed both ways as it began.
+// partOfCohortsFault reports whether an incident is that of a sender whose cohort lost what it sent as it began.
 func (q *inquest) partOfCohortsFault(ctx context.Context, i *incident.Incident) (bool, error) {
-	readRelay := func(e incident.Evidence) bool { return e.Relay != "" }
-	if i.Side != verdict.Sender || i.Cause != verdict.Uplink || q.cohorts == nil || !slices.ContainsFunc(q.found.Read, readRelay) {
+	if i.Side != verdict.Sender || i.Cause != verdict.Uplink || q.cohorts == nil {
 		return false, nil
 	}
 	h, err := q.hearSlice(ctx, i.Room, q.of.Span().Widen(0, afterStep*1000))
@@ -31,13 +28,27 @@ func (q *inquest) partOfCohortsFault(ctx context.Context, i *incident.Incident) 
 		return false, err
 	}
 	tags, relay, err := h.seatOf(ctx, i.Culprit, i.Start)
-	if err != nil || tags == "" || !slices.ContainsFunc(q.found.Read, func(e incident.Evidence) bool { return readRelay(e) && e.Relay == relay }) {
+	if err != nil || tags == "" || relay == "" {
 		return false, err
 	}
 	question := relayvote.Question{Relay: relay, Episode: i.Span().Intersect(h.span), Cut: true}
-	shared, err := h.others.sharedByCohort(question, tags)
+	widespread, err := h.others.widespread(question)
+	shared := false
+	if widespread {
+		shared, err = h.others.sharedByCohort(question, tags)
+	}
 	q.restOn(h)
-	return shared, cmp.Or(err, h.others.gap)
+	if err == nil && h.others.gap != nil {
+		// The sender's fault is sure, so it is told of at once. It is judged again until the other rooms can be read.
+		q.status = verdict.Provisional
+		return false, nil
+	}
+	if err != nil || shared || !widespread {
+		return shared, err
+	}
+	// A control does not read what was sent, so only the cohorts' own case finds a fault of uplinks alone.
+	parts, err := q.cohortParts(ctx, incident.Case{Subject: incident.Cohorts, Slice: q.of.Slice})
+	return slices.ContainsFunc(parts, func(part incident.Incident) bool { return part.TakesUplink(tags, i.Span()) }), err
 }
 
 // seatOf returns the tags and the relay of a participant's first tagged session that was sending at about a time.
@@ -57,16 +68,18 @@ func (h *hearing) seatOf(ctx context.Context, participant string, at int64) (rep
 	return "", "", nil
 }
 
-// sharedByCohort reports whether a sender with some tags began an episode during a fault of one of their cohorts that takes what its members send.
-func (o *others) sharedByCohort(q relayvote.Question, tags report.Tags) (bool, error) {
+// widespread reports whether other rooms had trouble during an episode, both on its relay and on others.
+func (o *others) widespread(q relayvote.Question) (bool, error) {
 	rooms, err := o.Ask(q)
 	if err != nil || !rooms[0].Stirred() {
 		return false, err
 	}
 	controls, err := o.Compare(q)
-	if err != nil || o.gap != nil || !controls[0].OthersHit() {
-		return false, err
-	}
+	return err == nil && o.gap == nil && controls[0].OthersHit(), err
+}
+
+// sharedByCohort reports whether a sender with some tags began an episode during a fault of one of their cohorts that takes what its members send.
+func (o *others) sharedByCohort(q relayvote.Question, tags report.Tags) (bool, error) {
 	now, then, err := o.searchCohorts(scopeOfStep(relayvote.SecondsOver(q.Episode).First/cohortStep), q.Relay)
 	if err != nil {
 		return false, err

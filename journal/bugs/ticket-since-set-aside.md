@@ -6,7 +6,7 @@
 
 **Cause.** A time after "since" was set aside unless a known word told of a trouble, and such a time contested nothing.
 
-**Fix.** It counts among the unused times, so an episode from then on has the ticket asked back. The first fix looked only at its first five minutes, which a second independent test showed.
+**Fix.** It counts among the unused times, so an episode from then on has the ticket asked back. A second independent test showed that the first fix looked only at five minutes, and took "it doesn't work well since" to say that all was well.
 
 **Test.** `TestATroubleSinceSomeTimeInUnknownWordsIsNotSetAside`.
 

@@ -51,10 +51,18 @@ func causeOf(harm cohort.Flags) verdict.Cause {
 }
 
 // TakesSender reports whether a cohort's fault accounts for a time in which a sender with these tags was lost.
-// One who was lost before it began, or was back well before it ended, had a fault of their own.
 func TakesSender(f *cohort.Fault, tags report.Tags, lost clock.Span) bool {
-	run := f.Run.Span()
-	return f.Tag != "" && tags.Get(f.Tag) == f.Value && causeOf(f.Harm) == "" && run.Widen(2*report.DefaultDur, 0).Contains(lost.From) && lost.To+meetsMs >= run.To
+	return f.Tag != "" && tags.Get(f.Tag) == f.Value && causeOf(f.Harm) == "" && accountsFor(f.Run.Span(), lost)
+}
+
+// TakesUplink is TakesSender for a part of an incident in which only what a cohort sent was lost.
+func (i *Incident) TakesUplink(tags report.Tags, lost clock.Span) bool {
+	return i.Tag != "" && tags.Get(i.Tag) == i.Value && i.Cause == verdict.Uplink && accountsFor(i.Span(), lost)
+}
+
+// accountsFor is false for a sender who was lost before a fault began, or was back well before it ended. They had a fault of their own.
+func accountsFor(fault, lost clock.Span) bool {
+	return fault.Widen(2*report.DefaultDur, 0).Contains(lost.From) && lost.To+meetsMs >= fault.To
 }
 
 func lostWords(harm cohort.Flags) string {

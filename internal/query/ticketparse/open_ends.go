@@ -14,8 +14,9 @@ func (m *message) takeOpenEnds() {
 	for _, o := range m.moments {
 		// In "I have been watching since 20:00, and it just froze", the other time is the trouble's.
 		hasRival := slices.ContainsFunc(m.moments, func(other *moment) bool { return other != o && other.role > roleAside })
-		if hasRival && m.ledBy(o, since) && !m.affirmsTrouble(m.clauseOf(o.extent)) {
-			o.role, o.maybeOnset = roleAside, o.role > roleAside
+		if c := m.clauseOf(o.extent); hasRival && m.ledBy(o, since) && !m.affirmsTrouble(c) {
+			// To deny anything but a trouble, as in "it does not work", is to tell of one.
+			o.role, o.maybeOnset = roleAside, o.role > roleAside || m.saysNo(c) && m.troubleIn(c) < 0
 		}
 		o.goesOn = o.role > roleAside && o.lasts == 0 && o.length == 0 && (m.ledBy(o, since) || m.everSince(o))
 	}
@@ -28,10 +29,12 @@ func (m *message) affirmsTrouble(c extent) bool {
 	})
 }
 
+var negations = []string{"havent", "hasnt", "hadnt", "doesnt", "dont", "didnt", "isnt", "arent", "no", "nothing", "never", "without"}
+
 // saysNo reports whether a clause denies what it tells of, with "not" or in another way.
 func (m *message) saysNo(c extent) bool {
 	return m.negated(c) || slices.ContainsFunc(m.tokens[c.first:c.end], func(t token) bool {
-		return slices.Contains([]string{"havent", "hasnt", "hadnt", "no", "without"}, t.key)
+		return slices.Contains(negations, t.key)
 	})
 }
 
