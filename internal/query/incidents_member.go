@@ -41,7 +41,7 @@ func (q *inquest) partOfCohortsFault(ctx context.Context, i *incident.Incident) 
 	if err == nil && h.others.gap != nil {
 		// The sender's fault is sure, so it is told of at once. It is judged again until the other rooms can be read.
 		q.status = verdict.Provisional
-		return false, nil
+		return false, nil //nolint:nilerr // the gap only keeps it provisional
 	}
 	if err != nil || shared || !widespread {
 		return shared, err

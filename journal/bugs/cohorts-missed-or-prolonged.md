@@ -14,4 +14,4 @@
 
 **Later.** A member's own outage that began during their cohort's loss still named the cohort. An outage that interrupts lesser trouble, and both begins and ends after the cohort's fault, is now the member's own: `TestAMembersOwnFaultIsNotPutDownToTheirCohort`.
 
-**What is left.** Those senders may keep incidents of their own beside the cohort's. A member's own fault of the same kind and the same seconds as their cohort's still names the cohort.
+**What is left.** Those senders [kept incidents of their own](cohorts-senders-have-incidents.md) beside the cohort's. A member's own fault of the same kind and the same seconds as their cohort's still names the cohort.
