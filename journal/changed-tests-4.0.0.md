@@ -208,3 +208,16 @@ None of the three has failed again: the first in 38 runs on a loaded machine, an
 | `TestNothingErasedComesBack` | Any handler's panic, as if it were an export that an erasure broke off | Only an export may break off, and a request that fails with `internal` fails the test |
 | The tests of each release's data | A provisional verdict after any fixture | Only after one with earlier rules, as a final binds only its own. Allowing it for 1.0.0 alone was too strict: that of 2.0.0 then failed on a busy machine |
 | The harness's `final-stands` | A revised verdict that became final again, whenever its room shared a relay | Only if another room's report may have arrived in between: `TestOnlyNewEvidenceMayUndoARevision` |
+
+## Changes that came with the last fixes
+
+Independent tests of the fixes read these changes too.
+
+| test | change | judgement |
+| --- | --- | --- |
+| `TestErasuresAreRepeatedAfterARestore`, `TestAnErasedNameOutlastsTheErasureOfItsRoom` | They end the session before the erasure | Looser, as the product changed: a session that had not ended is now reloaded without its name |
+| `TestAnOperatorCanReleaseAnAnchor`, and the two tests of overruled anchors | The first repeats its vouch, and the others accept a loss | Looser, as a vouch now outwaits a silent peer's hold |
+| The fault harness | It takes backups only at nodes | Narrower, as no edge serves them |
+| The tests of each release's data | They wait for the relay's watermark after every fixture with earlier rules | The contract allows it, but a watermark that fell back in the conversion and recovered would pass |
+| The mute property test | It demands 90% right in place of 75%, and lets any true cause be blamed on a borderline ticket | Stricter on the whole |
+| `TestACohortIsFoundIfOnlyWhatItsMembersSendFails` | Its scene went from one sender to two | Looser. The old scene is back, as a test that is expected to fail |

@@ -3,7 +3,9 @@ package query
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
+	"unicode"
 
 	"example.com/freezeframe/internal/query/ticketparse"
 )
@@ -24,11 +26,18 @@ func (d *Service) rivalsOf(ctx context.Context, t *ticketparse.Ticket, room stri
 	var asking sync.WaitGroup
 	for i := range t.Rivals {
 		asking.Go(func() {
-			if id := t.Rivals[i].Room; id != room && (!listed || !directory.Lacks(ctx, id)) {
+			if id := t.Rivals[i].Room; id != room && (!listed || alike(id, room) || !directory.Lacks(ctx, id)) {
 				rivals[i] = &t.Rivals[i]
 			}
 		})
 	}
 	asking.Wait()
 	return slices.DeleteFunc(rivals, func(r *ticketparse.Split) bool { return r == nil })
+}
+
+// alike reports whether two ids differ only in their digits, or have none. The writer may well mean such an id in place of
+// the other, so a copy that could be behind may not rule it out.
+func alike(a, b string) bool {
+	stem := func(id string) string { return strings.Join(strings.FieldsFunc(id, unicode.IsDigit), "") }
+	return strings.EqualFold(stem(a), stem(b)) || stem(a) == a && stem(b) == b
 }

@@ -132,6 +132,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [A sheet's footer, title and second person were passed over](sheet-margins.md).
 - [`ask` passed over a sheet's column of rooms](sheet-rooms.md).
 - [`ask` passed over dates that it could not read, a surname, and a row's later lines](sheet-unread-cells.md).
+- [A copy that was behind ruled out a room that a mail meant](stale-copy-drops-room.md).
 - [A ticket with no room read only a person's newest 100 stays](stays-in-pages.md).
 - [A signature's assistant, a shared machine and a town in a firm's name were misread](ticket-machines-and-towns.md). *Partly superseded by [weighing-readings](../weighing-readings.md).*
 - [What stood around a complaint changed its reading, and was passed over](ticket-margins.md). *Partly superseded by [weighing-readings](../weighing-readings.md).*
