@@ -328,6 +328,11 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [One token's posts passed for an overload](one-session-overload.md).
 - [One viewer's reports made another's ticket fail with 413](one-viewer-fails-tickets.md).
 - [Overlapping reports took time that grew with their number squared](overlapping-reports.md).
+- [Starved nodes took each other for far away](starved-taken-for-far.md).
+- [A storm of joins starved reports](joins-starve-reports.md).
+- [Leaderships moved for a load that had gone](handover-in-an-outage.md).
+- [Refusing tickets left no CPU to answer them](ticket-refusals-take-the-cpu.md).
+- [Seals grew for many periods in a flood](seals-grow-in-a-flood.md).
 - [The overload trial saved too little](overload-trial.md).
 - [The overload trial failed six scenarios on 4.0.0](overload-trial-4.0.0.md).
 - [A post went on waiting after its client had left](post-outlives-client.md).

@@ -47,3 +47,31 @@ Three cores now take 1.4 million streamed reports a second. Heap profiles show t
 ## `both`: open
 
 Two floods keep 3,000 to 4,500 goroutines on a node of one core. A small room has its own turns at the gates, but not in Go's run queue, where each of its steps waits behind the floods' requests and refusals. The profile is flat. The goroutines also show that the nodes took each other for far away, as eight echoes in a row were slow. A ticket then polls all nodes before its turn, also one that will be refused. What that costs was not measured.
+
+## A second attempt
+
+It mended five causes: [distance](starved-taken-for-far.md), [joins](joins-starve-reports.md), [handovers](handover-in-an-outage.md), [refusals](ticket-refusals-take-the-cpu.md) and [seals](seals-grow-in-a-flood.md). **No whole run passed.**
+
+The trial had a fault too. It took the count of its cores for their numbers, so under `taskset` it confined the nodes to cores that were not its own. That may have spoiled earlier runs of `triple` and `quarter`.
+
+Each run had up to 12 cores. The load is the whole machine's, whose other 20 cores and disk were busy.
+
+| code | load | scenarios | result |
+| --- | --- | --- | --- |
+| `00f71367` | 33 to 185 | all | **`streams`:** 434, 602 and 761 MiB. **`triple`:** 100% saved, but 50% borrowed and a p99 of 1,237 ms. **`quarter`:** 120% saved, but 1,212 ms. **`cut`:** no connection closed, but 4 elections. `both` passed with 77% |
+| distance and seals | 39 to 116 | `triple` | **50% saved** |
+| the same, profiled, side by side | 26 to 39 | `both`, `streams`, `triple` | 89%; 355, 503 and 557 MiB. `triple` was stopped after its profile |
+| and small commands outside the window, profiled | 25 to 33 | `triple` | passed with 148% |
+| two lines, with floods of agents on the same cores | 29 to 64 | `triple`, `cut` | `triple` was stopped, and **would have missed its rate**. **`cut`:** 2 elections |
+| all five, with short runs beside `triple` and `quarter` | 63 to 383 | all | **`both`:** 62%, at a load of 257. **`streams`:** 385, 436 and 549 MiB. `triple` passed with 109%, and `quarter` with 234% |
+| `90907150`, profiled | 68 to 92 | `both`, `streams` | 98%; 345, 467 and 570 MiB |
+| and a leader that is coding admits only one more seal's worth | 263 to 442 | `streams` | 282, 414 and 446 MiB |
+| the same | 23 to 74 | all | **`triple`:** 87%. The other nine passed, `both` with 82%, and `streams` with 425, 507 and 549 MiB |
+
+No run refused a request of the small room.
+
+**A pause among starved nodes.** With the last row's code, three nodes with half a core each took 200,000 participants, and one was paused for 10 s. Of 3,334 tickets, 2 were refused. But next to no report was saved for about 25 s behind long seals, and 7 of 45 million were still unacknowledged at the end. The code before was not run beside it.
+
+**Memory over an hour.** On `00f71367`, three nodes with 15,000 participants of the wide mix had 1,518 MiB after 10 minutes, 1,785 after 40 and 1,959 after 64. One node's heap after a collection was 293 MiB after 28 minutes, and 301 after 64. Each LRU cache has a limit, and a search of the main long-lived tables found no leak. No test shows a bound on all of them.
+
+**Seed 34.** With the last row's code, `--seed 34 --faults 14` broke 9 of the 3,508 checks of `overload`, and no other. It began at a load of 26. Its example is an export of a doomed room that broke off after `slow-disks`. The cause was not looked into.
