@@ -220,4 +220,4 @@ Independent tests of the fixes read these changes too.
 | The fault harness | It takes backups only at nodes | Narrower, as no edge serves them |
 | The tests of each release's data | They wait for the relay's watermark after every fixture with earlier rules | The contract allows it, but a watermark that fell back in the conversion and recovered would pass |
 | The mute property test | It demands 90% right in place of 75%, and lets any true cause be blamed on a borderline ticket | Stricter on the whole |
-| `TestACohortIsFoundIfOnlyWhatItsMembersSendFails` | Its scene went from one sender to two | Looser. The old scene is back, as a test that is expected to fail |
+| `TestACohortIsFoundIfOnlyWhatItsMembersSendFails` | Its scene went from one sender to two | Looser, so the old scene is back beside the new one |

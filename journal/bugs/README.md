@@ -165,6 +165,8 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 
 - [A timeline had nobody watching where the verdict had six hit](before-joining.md).
 - [A brief shared fault was missing from a tiny room's episodes](brief-shared-fault.md).
+- [A cohort's senders had incidents of their own](cohorts-senders-have-incidents.md).
+- [A list of incidents did not say that some had expired](expired-incidents.md).
 - [A fault of over an hour was said to have ended](endless-incident.md).
 - [A room's episodes disagreed with its tickets, and a host's fault had no incident](episodes-against-tickets.md).
 - [An erased room's incident stayed open](erased-incident.md).
