@@ -18,4 +18,4 @@
 
 An independent test then found that the policy refused the rollback of a bad upgrade, which replaces only the broken node. That is now let through.
 
-**What is left.** Helm has applied the other objects by the time that a rollback is refused, and the refusal says how to finish it. A node that fails during a roll is a second fault, and shards then wait until one of the two is back. Before Kubernetes 1.30 only `helm upgrade` is guarded.
+**What is left.** Helm has applied the other objects by the time that a rollback is refused, and the refusal says how to finish it. `TestARefusedRollbackChangesNothing` shows that, and is expected to fail. A rollback renders no template, so the chart cannot refuse it beforehand. A `pre-rollback` hook could, but it would need a pod with rights on the API, and I did not build it. A node that fails during a roll is a second fault, and shards then wait until one of the two is back. Before Kubernetes 1.30 only `helm upgrade` is guarded.

@@ -10,6 +10,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"example.com/freezeframe/internal/lib/knownbug"
 )
 
 // fromPage returns the page's block of commands that has some words in it.
@@ -38,13 +40,17 @@ func (p *platform) release() {
 	}
 }
 
-// The steps build on each other, so the first that fails ends the test.
-func TestTheChartFromAReleaseToAVerdict(t *testing.T) {
+func startWithTheImage(t *testing.T) *kubelet {
 	p := startPlatform(t)
 	p.release() // while the API server starts
 	p.startControllers()
 	p.sh(fromPage(t, "crane push"))
-	k := startKubelet(p)
+	return startKubelet(p)
+}
+
+// The steps build on each other, so the first that fails ends the test.
+func TestTheChartFromAReleaseToAVerdict(t *testing.T) {
+	k := startWithTheImage(t)
 	for _, step := range []struct {
 		name string
 		run  func(*kubelet)
@@ -166,6 +172,13 @@ func restore(k *kubelet) {
 	k.awaitOutput(ask, "was not in any room at the time given")
 }
 
+// keepTheFirstNodeDown cordons every machine, so that the pod which replaces that node has nowhere to run.
+func (k *kubelet) keepTheFirstNodeDown() {
+	k.sh(`kubectl get nodes -o name | xargs kubectl cordon
+		kubectl delete pod freezeframe-node-0
+		kubectl wait --timeout 5m --for jsonpath={.status.readyReplicas}=2 statefulset/freezeframe-node`)
+}
+
 func upgradeWithANodeDown(k *kubelet) {
 	upgrade := "helm upgrade" + chart + "--reset-then-reuse-values --set "
 	k.sh(upgrade + "nodes.image=$IMAGE-next --wait")
@@ -173,10 +186,7 @@ func upgradeWithANodeDown(k *kubelet) {
 	k.sh(upgrade + `nodes.nodeSelector.no=where
 		kubectl wait --timeout 5m --for jsonpath={.status.updatedReplicas}=1 statefulset/freezeframe-node
 		helm rollback freezeframe --wait`)
-	// With every machine cordoned, the pod that replaces the first node has nowhere to run.
-	k.sh(`kubectl get nodes -o name | xargs kubectl cordon
-		kubectl delete pod freezeframe-node-0
-		kubectl wait --timeout 5m --for jsonpath={.status.readyReplicas}=2 statefulset/freezeframe-node`)
+	k.keepTheFirstNodeDown()
 	const others = "kubectl get pods freezeframe-node-{1,2} --ignore-not-found -o custom-columns=:.metadata.uid,:.metadata.deletionTimestamp"
 	before := k.sh(others)
 	k.sh(upgrade + "edges.maxReplicas=30")
@@ -190,4 +200,20 @@ func upgradeWithANodeDown(k *kubelet) {
 		k.Fatalf("with one node down, a roll has stopped another. They were\n%s\nand are\n%s", before, now)
 	}
 	k.sh(accept + "\n" + upgrade + "nodes.image=$IMAGE")
+}
+
+func TestARefusedRollbackChangesNothing(t *testing.T) {
+	if knownbug.Expect(t, "the refused rollback took the edges") {
+		return
+	}
+	k := startWithTheImage(t)
+	install(k)
+	upgrade(k)
+	k.keepTheFirstNodeDown()
+	const image = "kubectl get deployment/freezeframe-edge -o jsonpath={.spec.template.spec.containers[0].image}"
+	before := k.sh(image)
+	k.wantOutput("! helm rollback freezeframe 1", "not all nodes are ready")
+	if now := k.sh(image); now != before {
+		t.Errorf("the refused rollback took the edges from %s to %s", before, now)
+	}
 }
