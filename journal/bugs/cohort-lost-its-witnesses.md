@@ -12,4 +12,6 @@ An undecided verdict named a cohort only if the person had trouble in what they 
 
 **Test.** `TestACohortIsFoundThoughItsWitnessesAreInTwoOthersThatFail`, `TestASenderIsToldOfACohortThatLostWhatItSent`.
 
+**Cost.** Some verdicts and incidents differ under the new rules. It was not timed by itself.
+
 **What is left.** If most rooms on every relay lose their host, the side stays `inconclusive`, and those hosts' viewers are not told of the cohort.

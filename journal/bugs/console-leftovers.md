@@ -11,3 +11,5 @@
 | A customer's link said something else than the agent's page | The link is judged afresh, and a final page never reloads | Making a link asks for the verdict again, and the page follows |
 
 **Tests.** The last four of `web/console/test/figures.test.ts`, one of `stale.test.ts`, `TestAnEpisodeInsideAWorseOneGetsItsVerdictByItsCulprit` and `TestAnInconclusiveMembersAdviceAndReplyPointToTheCohort`.
+
+**Cost.** Exact tickets have one more parameter. A room's pages make one more request, for the cohorts' incidents, and so does making a link.

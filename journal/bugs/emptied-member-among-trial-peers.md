@@ -6,6 +6,8 @@
 
 **Cause.** Our first rule let a node join a trial that had all its other peers. The node decided before its own cluster had called it.
 
-**Fix.** A trial takes only the nodes that it lists. Waiting for a call would have failed while the cluster is down. So a trial cannot grow.
+**Fix.** A trial takes only the nodes that it lists. Waiting for a call would have failed while the cluster is down.
 
 **Tests.** `TestAProcessChoosesItsOwnCluster`.
+
+**Cost.** A trial cannot grow.

@@ -9,3 +9,5 @@
 **Fix.** [A restore records whether it is a trial](../trial-or-replacement.md), and a node goes by that and by which cluster lists it. A change of members also names its cluster now, as an old map could send it to the trial.
 
 **Tests.** `TestAnEmptiedNodeReturnsToItsClusterBesideATrial` and `TestAProcessChoosesItsOwnCluster`.
+
+**Cost.** The cluster's map says whether it is a trial, and a change of members carries its cluster's id.

@@ -10,6 +10,8 @@
 
 **Test.** `TestAnExportOfAPartlyExpiredSpanIsRefused`.
 
+**Cost.** A program that asks with an expired `from` must now leave it out, and session lines have one more field.
+
 **What failed.** A test of the fix found that `diagnose` then gave no incidents at all, and refused tickets near the expired time, as one case that read that time failed the rest. It now passes over such a case, as the monitor does: `TestAPartlyExpiredExportStillGivesItsIncidentsAndVerdicts`.
 
 **Not chosen.** A line of a new type would break readers that know only sessions and reports.

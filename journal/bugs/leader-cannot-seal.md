@@ -9,3 +9,5 @@
 **Fix.** Such a copy hands its leadership over, and takes none until it has sealed. If all copies fail, the leader stays.
 
 **Tests.** `TestALeaderThatCannotSealHandsOverAndStatusSaysWhy` and `TestACopyAilsForAsLongAsItsSealFails`.
+
+**Cost.** The shard pauses for one handover, and its nodes' leaderships are uneven until the disk works again.

@@ -9,3 +9,5 @@
 **Fix.** A heavy loss is compared by what it leaves. Without speech, the viewers' checks must have been answered before the relay is cleared.
 
 **Test.** `TestARelayThatLosesMostBothWaysIsNotTakenForItsOnlySender`, `TestALossyRelayIsNotTakenForTheUplinkOfAMutedHost`.
+
+**Cost.** A muted sender's uplink is named only with more evidence, so some such tickets are `inconclusive`.

@@ -10,6 +10,8 @@
 
 **Test.** `TestTicketsInAFaultThatManyShareGetTheirAnswer`, `TestInconclusiveIsNotRightForACohortsMember`.
 
+**Cost.** Three new kinds of wrong verdict, which are described below. It was not timed by itself.
+
 **Later.** These changes brought in three wrong verdicts, of which [two were soon fixed](acquittal-convicts-others.md). In the third, `failedSomePeople` convicted a relay that had nearly all of a provider's people. The other relays had so few rooms that their health showed nothing, and the control now says so: `TestAProviderThatSinglesPeopleOutOnOneRelayIsNotTakenForIt`.
 
 A sender also got "No episode" when their relay failed their viewer and one of its two other rooms. Such rooms, or several in step, now leave the relay a suspect: `TestASenderIsToldOfARelayThatFailsOneOfTheirViewers`. I first took that for a twin of the viewer's downlink, but the two recordings differed.

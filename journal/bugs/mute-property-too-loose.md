@@ -10,4 +10,6 @@
 
 **Test.** `TestSwitchesNeitherMoveTheBlameNorHideALoss`, `TestSpeechThatCameInPartIsLostHoweverNearAMute`, `TestARepairedLossOfAMutedHostBlamesNoRelay`.
 
+**Cost.** None at run time for the test. Its two fixes were not timed by themselves.
+
 **What is left.** With `-switch-seeds 100`, eleven rooms of 1,400 still broke it. Most [hid a loss in the wait for a key frame](loss-in-the-key-frame-wait.md), and that page has the four that remain.

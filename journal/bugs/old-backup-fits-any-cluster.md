@@ -6,6 +6,8 @@
 
 **Cause.** Such a backup names no cluster, and both checks gave it the benefit of the doubt.
 
-**Fix.** The logs must have the request for a backup that ended within 12 hours after this one began. Another cluster's still pass if it took one of its own in that time, as the old logs say no more. `backup` leaves such a file alone unless the cluster was restored from it. So a regular job's file must be moved away once, after the upgrade.
+**Fix.** The logs must have the request for a backup that ended within 12 hours after this one began. Another cluster's still pass if it took one of its own in that time, as the old logs say no more. `backup` leaves such a file alone unless the cluster was restored from it.
 
 **Tests.** `TestAnEarlierReleasesBackupNeedsTheLogThatHasItsRequest`, and `TestABackupNeverReplacesAnotherClusters`, which used to allow that replacement.
+
+**Cost.** A restore of such a backup needs the log of the process that served it, or `--trust-logs`. A regular job's file must be moved away once, after the upgrade.

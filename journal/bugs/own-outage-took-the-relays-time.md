@@ -7,3 +7,5 @@ An independent test of the pages found it. Ben's link was out for 10 s, and then
 **Fix.** A stretch is the viewer's own only if witnesses were seen to be spared in it.
 
 **Test.** `TestAViewersOutageDoesNotGetTheTimeOfTheRelaysThatFollows`.
+
+**Cost.** It changes no format and no protocol, and was not timed by itself.

@@ -9,3 +9,5 @@
 **Fix.** Frames that were never made need only have been in view for some seconds. A picture that many take up may wait the whole 4 s, however brief the pause was.
 
 **Test.** `TestABriefPauseOfHerTileDoesNotHideASpeakersSlowEncoder`, `TestAnAudiencesWaitForAKeyFrameIsNoEpisodeOfTheSenders`.
+
+**Cost.** A real wait of up to 4 s for a picture is excused after any pause that many viewers share.

@@ -1,6 +1,6 @@
 # The harness let a planted relay be `inconclusive`
 
-**Found by** a run of the mutants. It is K43 of the known bugs.
+**Found by** a run of the mutants.
 
 **How it showed.** The check `other-rooms` missed the mutant `control-always-echoed`.
 
@@ -8,7 +8,7 @@
 
 **Fix.** Those rules [are mended](failed-relay-doubted.md), so the exception is gone. A planted relay must be blamed again.
 
-**Test.** That mutant is caught by `other-rooms`. So are `name-kept-in-resting-lanes`, `owner-ignores-notices` and `welcome-confirms-too-much` by theirs, which were K44.
+**Test.** That mutant is caught by `other-rooms`. So are `name-kept-in-resting-lanes`, `owner-ignores-notices` and `welcome-confirms-too-much` by theirs.
 
 **Cost.** None.
 

@@ -7,3 +7,5 @@ An independent test of the cluster found it. Anna reloaded, and later hung up 5 
 **Fix.** A session that fell silent long before another of the same person has ended.
 
 **Test.** `TestASessionThatEndedInAReloadAwaitsNoAudience`.
+
+**Cost.** It changes no format and no protocol, and was not timed by itself.

@@ -9,3 +9,5 @@
 **Fix.** The erasures of both are repeated. That includes those of a rehearsal which did not know that it was one, if its logs are given. The backup still has what they take.
 
 **Tests.** `TestARehearsalsLogsDoNotStandForTheClusters`.
+
+**Cost.** A restore that is given the logs of such a rehearsal repeats its erasures too.

@@ -9,3 +9,5 @@
 **Fix.** An edge hears all its peers, and [chooses as a node does](../trial-or-replacement.md). A trial refuses the running cluster's tokens. The first version compared maps by pointer, and took one cluster for several. With three peers a later try soon passed, so only a test with many nodes showed it.
 
 **Tests.** `TestAnEdgeNeverServesATrialOnAFormerNodesMachine`, `TestATrialRestoreNamesTheClusterThatRunsAndLeavesItServing` and `TestEqualMapsAreOneCluster`.
+
+**Cost.** An edge that starts asks all its peers, and not only the first that answers.

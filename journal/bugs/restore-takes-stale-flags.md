@@ -9,3 +9,5 @@
 **Fix.** Stored settings win, the lane size too. Only data of release 1.0.0, which stored none, still goes by flags. A flag can no longer lengthen the retention of an old backup, so what has expired by the backup's own retention goes when it is restored.
 
 **Tests.** `TestARestoredClusterKeepsItsSettings`.
+
+**Cost.** An operator who counted on the flags must run `settings` after the restore.

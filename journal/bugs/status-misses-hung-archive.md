@@ -10,4 +10,6 @@
 
 **Test.** `TestAnArchiveThatHangsIsNoticedBeforeItsRoundEnds`.
 
+**Cost.** An archive that is merely that slow is named too.
+
 **What is left.** The archive's gauges are still set only when a round ends.

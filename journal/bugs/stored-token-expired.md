@@ -1,6 +1,6 @@
 # Stored reports were lost if their token had expired
 
-**Found by** a review of the browser client. It is K3 of the known bugs, and the Kotlin client had it too.
+**Found by** a review of the browser client. The Kotlin client had it too.
 
 **How it showed.** A page was reloaded offline near the end of its token's life. The next session got 401 for the stored reports, and dropped them.
 

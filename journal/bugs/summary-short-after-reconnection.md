@@ -10,4 +10,6 @@
 
 **Test.** `TestASummaryCountsMostOfTheTimeLostWhenEverybodyReconnects`.
 
+**Cost.** Some summaries now count more than the harm, as the figures below show.
+
 **Outcome.** Over seeds 630 to 641, summaries have 66% to 136% of the harm on all tracks together, and 100% at the median. Before, they had 52% to 113%, and 82% at the median.

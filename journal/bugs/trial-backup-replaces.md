@@ -9,3 +9,5 @@
 **Fix.** A trial cannot.
 
 **Tests.** `TestABackupNeverReplacesAnotherClusters`.
+
+**Cost.** A trial's backup needs a file of its own.

@@ -9,3 +9,5 @@
 **Fix.** [A trial](../trial-or-replacement.md) only reads the archive. So it keeps all of a whole backup on its disks, where the restore has put it anyway.
 
 **Tests.** `TestATrialLeavesNothingInTheArchive`.
+
+**Cost.** A trial frees no disk by archiving.

@@ -9,3 +9,5 @@
 **Fix.** A trial [has an origin of its own](../trial-or-replacement.md). For a rehearsal that did not know that it was one, a younger cluster stands for an older only if that logged nothing after its founding.
 
 **Tests.** `TestARehearsalsLogsDoNotStandForTheClusters` and `TestATrialsLogsCountForNothingEvenIfTheClusterLoggedNoMore`.
+
+**Cost.** Some restores that went through on too few logs are now refused.

@@ -9,3 +9,5 @@
 **Fix.** A cluster that was last heard before the backup is left out.
 
 **Tests.** `TestAnEarlierRehearsalsLogsDoNotRefuseABackup`.
+
+**Cost.** It changes no format and no protocol, and was not timed by itself.

@@ -9,3 +9,5 @@
 **Fix.** If the map says that a voter has been dropped, those that are left are no majority, and no peer knows better, the vouch goes by the map's members.
 
 **Tests.** `TestAVouchBringsBackAGroupWhoseSurvivorMissedAMove`.
+
+**Cost.** It changes only a vouch that could not succeed before, and was not timed.
