@@ -58,58 +58,112 @@ func (q *Search) inquire(hit []window.Sufferer, ends clock.Span) (all []informan
 	return all, nil
 }
 
-// toldOf returns when at least half of the informants who could know had heard that a stream was off, and when any of them watched it.
-func toldOf(stream window.Stream, all []informant) (told, watched spans) {
-	var claimed spans
-	votes := map[int64]int{}
-	vote := func(times spans, weight int) {
-		for _, span := range times {
-			votes[span.From] += weight
-			votes[span.To] -= weight
-		}
-	}
+// toldOf returns when informants had heard that a stream was off, and when enough of them watched it to know.
+// It takes two, who are most of them. One viewer's word counts only while the stream has no other.
+func toldOf(h *hearers, all []informant) (told, watched spans) {
+	var muted, watching []spans
 	for _, in := range all {
-		if v := in.on(stream); v != nil {
-			muted := v.mutedByHearsay(nil)
-			vote(muted, 1)
-			vote(v.timesWhen(inTouch).minus(muted), -1)
-			claimed, watched = append(claimed, muted...), append(watched, v.timesWhen(anyReport)...)
+		if v := in.on(h.Stream); v != nil {
+			muted, watching = append(muted, v.mutedByHearsay(nil)), append(watching, v.timesWhen(anyReport))
 		}
 	}
-	times, sum := slices.Sorted(maps.Keys(votes)), 0
-	for i := 1; i < len(times); i++ {
-		sum += votes[times[i-1]]
-		if sum >= 0 {
-			told = append(told, clock.Span{From: times[i-1], To: times[i]})
+	return h.borneOut(muted), h.borneOut(watching)
+}
+
+// hearers is one stream's audience on all relays.
+type hearers struct {
+	window.Stream
+	// several is when it was more than one viewer.
+	several spans
+	// suspect has the seconds that a mute might explain, in order.
+	suspect []hitSecond
+	// asked is the time of which informants have spoken.
+	asked spans
+}
+
+// hitSecond names the relay on which most were hit, if they are enough to give all informants.
+type hitSecond struct {
+	clock.Span
+	relay string
+}
+
+// hearersOf sums up the series of one stream. A second in which one or two of many were hit is their own matter.
+func hearersOf(grid *window.Grid, all []window.Series) *hearers {
+	type sum struct {
+		watchedMs, hitMs, mostHitMs int64
+		relay                       string
+		mayBeMute                   bool
+	}
+	sums := map[int64]sum{}
+	for _, series := range all {
+		for _, c := range series.Cells {
+			s, hitMs := sums[c.Step], c.HitMs+c.QuietMs
+			s.watchedMs, s.hitMs, s.mayBeMute = s.watchedMs+c.WatchedMs, s.hitMs+hitMs, s.mayBeMute || mayBeMute(c)
+			if hitMs >= severalMs && hitMs > s.mostHitMs {
+				s.relay, s.mostHitMs = series.Relay, hitMs
+			}
+			sums[c.Step] = s
 		}
 	}
-	return unite(told).within(unite(claimed)), unite(watched)
+	h := &hearers{Stream: all[0].Stream}
+	for _, step := range slices.Sorted(maps.Keys(sums)) {
+		s, second := sums[step], secondOf(grid, window.Cell{Step: step})
+		if s.watchedMs >= leastSharedMs {
+			h.several = appendSpan(h.several, second)
+		}
+		if s.mayBeMute && (s.hitMs >= severalMs || 2*s.hitMs > s.watchedMs) {
+			h.suspect = append(h.suspect, hitSecond{second, s.relay})
+		}
+	}
+	return h
+}
+
+// borneOut returns the times that two informants give, or one who was the whole audience.
+func (h *hearers) borneOut(each []spans) spans {
+	var times []clock.Span
+	for i, one := range each {
+		times = append(times, one.minus(h.several)...)
+		for _, other := range each[:i] {
+			times = append(times, one.within(other)...)
+		}
+	}
+	return unite(times)
+}
+
+// hearersOfUnheard returns the audiences of those streams that may have been muted, and whose senders make no reports.
+func (q *Search) hearersOfUnheard(grid *window.Grid, all []window.Series) (audiences []*hearers) {
+	for len(all) > 0 {
+		n := 1
+		for n < len(all) && all[n].Stream == all[0].Stream {
+			n++
+		}
+		suspect := func(s window.Series) bool { return slices.ContainsFunc(s.Cells, mayBeMute) }
+		if !q.Senders[all[0].From].speaksForItself() && slices.ContainsFunc(all[:n], suspect) {
+			audiences = append(audiences, hearersOf(grid, all[:n]))
+		}
+		all = all[n:]
+	}
+	return audiences
 }
 
 // learnHearsay finds out when the audience was told that senders who make no reports had their tracks off. The grid has steps of a second.
 func (q *Search) learnHearsay(grid *window.Grid, all []window.Series) error {
-	all = slices.DeleteFunc(slices.Clone(all), func(s window.Series) bool {
-		return q.Senders[s.From].speaksForItself() || !slices.ContainsFunc(s.Cells, mayBeMute)
-	})
-	asked, inquiries := map[window.Stream]spans{}, 0
-	for _, series := range all {
-		for _, c := range series.Cells {
-			second := secondOf(grid, c)
-			if !mayBeMute(c) || asked[series.Stream].Overlap(second) > 0 || inquiries == mostInquiries {
+	audiences, inquiries := q.hearersOfUnheard(grid, all), 0
+	for _, h := range audiences {
+		for _, second := range h.suspect {
+			if h.asked.Overlap(second.Span) > 0 || inquiries == mostInquiries {
 				continue
 			}
 			inquiries++
-			found, err := q.informantsOn(&series, second)
+			found, err := q.informantsOn(h.Stream, second)
 			if err != nil {
 				return err
 			}
-			asked[series.Stream] = unite(append(asked[series.Stream], second))
-			for i := range all {
-				if stream := all[i].Stream; i == 0 || stream != all[i-1].Stream {
-					told, watched := toldOf(stream, found)
-					q.noteHearsay(stream, told)
-					asked[stream] = unite(append(asked[stream], watched...))
-				}
+			h.asked = unite(append(h.asked, second.Span))
+			for _, other := range audiences {
+				told, watched := toldOf(other, found)
+				q.noteHearsay(other.Stream, told)
+				other.asked = unite(append(other.asked, watched...))
 			}
 		}
 	}
@@ -118,15 +172,15 @@ func (q *Search) learnHearsay(grid *window.Grid, all []window.Series) error {
 
 func mayBeMute(c window.Cell) bool { return spiking(c) || hitsMinority(c, 1) }
 
-// informantsOn reads some of a relay's viewers who lacked a stream in one second.
-func (q *Search) informantsOn(series *window.Series, second clock.Span) ([]informant, error) {
-	moment := window.Moment{At: (second.From + second.To) / 2, Limit: SampledPeers, Relay: series.Relay, Until: q.Reads.To, Sending: []window.Stream{series.Stream}}
+// informantsOn reads some of the viewers who lacked a stream in one second.
+func (q *Search) informantsOn(stream window.Stream, second hitSecond) ([]informant, error) {
+	moment := window.Moment{At: (second.From + second.To) / 2, Limit: SampledPeers, Relay: second.relay, Until: q.Reads.To, Sending: []window.Stream{stream}}
 	answer, err := q.ask(&window.Query{Moments: []window.Moment{moment}})
 	if err != nil {
 		return nil, err
 	}
 	hit := slices.DeleteFunc(slices.Clone(answer.Moments[0].Sufferers), func(s window.Sufferer) bool {
-		return !slices.Contains(s.Streams, series.Stream) || len(s.Streams) > window.MaxWitnessTracks
+		return !slices.Contains(s.Streams, stream) || len(s.Streams) > window.MaxWitnessTracks
 	})
 	return q.inquire(hit, second.Widen(LullMs, inquiryMs))
 }
