@@ -28,16 +28,25 @@ func insist(ctx context.Context, erase func() error) error {
 
 // eraseRoom dates its tries, as one that fails may have freed the room's id for the next meeting.
 func eraseRoom(ctx context.Context, client *apiclient.Client, room string) error {
-	since, _ := client.Time(ctx)
-	if since == 0 {
-		return client.EraseRoom(ctx, room) // which cannot be repeated safely
-	}
 	// The first try must not take a room that was just made, by a faster clock, for a later one.
-	leeway := 2 * skew.Tolerance.Milliseconds()
+	const leeway = 2 * skew.Tolerance
+	since, _ := client.Time(ctx) // a node that gives no time may still erase, and only a repeat needs one
+	began, tries := time.Now(), 0
 	return insist(ctx, func() error {
-		err := client.EraseRoomSince(ctx, room, since+leeway)
-		leeway = 0
-		return err
+		tries++
+		switch {
+		case tries == 1 && since == 0:
+			return client.EraseRoom(ctx, room)
+		case tries == 1:
+			return client.EraseRoomSince(ctx, room, since+leeway.Milliseconds())
+		case since == 0:
+			now, err := client.Time(ctx)
+			if err != nil {
+				return err
+			}
+			since = now - time.Since(began).Milliseconds()
+		}
+		return client.EraseRoomSince(ctx, room, since)
 	})
 }
 

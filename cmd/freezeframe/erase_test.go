@@ -1,9 +1,11 @@
 package main
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -41,4 +43,32 @@ func TestAnErasureIsGivenUpInTheEnd(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A node that misses its peers gives no time, and refuses the erasure. Both work once the peers are back.
+func TestARoomsErasureIsRepeatedThoughTheClusterGaveNoTimeAtFirst(t *testing.T) {
+	var tries atomic.Int32
+	var firstAt, since atomic.Int64
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch now := time.Now().UnixMilli(); {
+		case r.Method == http.MethodGet && tries.Load() > 0:
+			fmt.Fprintf(w, `{"server": %d}`, now)
+		case r.Method == http.MethodDelete && tries.Add(1) > 1:
+			given, _ := strconv.ParseInt(r.FormValue("since"), 10, 64) // it stays 0 if it is missing
+			since.Store(given)
+			_, _ = io.WriteString(w, `{"done": true}`)
+		default:
+			firstAt.Store(now)
+			w.Header().Set("Retry-After", "1")
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+	}))
+	defer node.Close()
+	if err := eraseRoom(t.Context(), apiclient.New(apiclient.Config{URLs: []string{node.URL}}), "7731"); err != nil {
+		t.Fatalf("after %d tries: %v", tries.Load(), err)
+	}
+	// Both times are cut to whole milliseconds.
+	if since.Load() == 0 || since.Load() > firstAt.Load()+1 {
+		t.Errorf("the first try came at %d, and the second spares only a meeting that began after %d", firstAt.Load(), since.Load())
+	}
 }

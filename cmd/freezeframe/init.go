@@ -58,6 +58,9 @@ If this is cut short, it is safe to run again. It needs an operator key.`,
 func explainFounding(founded *apiclient.Founding) string {
 	running := "The cluster that the backup is of still runs on " + strings.Join(founded.StillRunning, ", ")
 	switch {
+	case founded.Trial && len(founded.StillRunning) == 0:
+		return "The cluster is founded, as a trial.\nIt refuses the tokens of the cluster that the backup is of, and what is erased here is not erased there.\n" +
+			"To replace that cluster instead, empty these nodes, and restore with --as replacement."
 	case founded.Trial:
 		return "The cluster is founded, as a trial.\n" + running + ", so this one refuses its clients' tokens, and what is erased here is not erased there.\n" +
 			"To replace that cluster instead, stop its nodes, empty these, and restore again."

@@ -434,6 +434,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [An earlier release's erasure dropped a new stay](old-erasure-voids-new-stay.md).
 - [An earlier release's erasure still dropped a stay of the next meeting](old-erasure-voids-batched-stay.md).
 - [An unfinished upload kept an erased room](upload-keeps-erased.md).
+- [`erase room` gave up at once when the cluster was partly away](erase-room-without-a-time.md).
 
 ## Backups and the archive
 
@@ -461,6 +462,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [`status` was content while the archive was left out](status-well-without-archive.md).
 - [`backup` replaced another cluster's backup from before 4.0.0](backup-replaces-old-stranger.md).
 - [`status` missed an archive that hung](status-misses-hung-archive.md).
+- [`init --as trial` said that the cluster "still runs on , so"](trial-names-no-node.md).
 
 ## Exports and recordings
 
@@ -506,6 +508,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [An empty node on a former member's machine joined the cluster](poll-invites-former-member.md).
 - [A returning node was ready while its peers still ignored it](ready-while-ignored.md).
 - [A node with an old map drew empty machines into its cluster](stale-caller-invites.md).
+- [`status` said nothing of the waits around a vouch](status-hides-a-vouchs-waits.md).
 
 ## Disks, panics and hangs
 

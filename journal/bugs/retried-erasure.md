@@ -10,4 +10,4 @@
 
 **Not taken.** Retrying with `repeats`: if the first try did nothing, that leaves a room whose sessions are registered ahead, and succeeds.
 
-**Cost.** One more request. Without the time, the command is not repeated. Before cluster version 3 `since` does nothing, and there is no sweep to fail. Skew blurs which meeting came first: a retry can give the 409 for a room that was made just before the command, and a first try that also goes to a second node can erase one that began in its first second.
+**Cost.** One more request. A repeat waits until it has the time. Before cluster version 3 `since` does nothing, and there is no sweep to fail. Skew blurs which meeting came first: a retry can give the 409 for a room that was made just before the command, and a first try that also goes to a second node can erase one that began in its first second.

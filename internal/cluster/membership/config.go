@@ -54,6 +54,8 @@ type Config struct {
 	Describe func(Machine, *dispatch.CopyDescription)
 	// Chores is the node's work that belongs to no shard, with keys as in Faulty. Each says why it fails now, if it does.
 	Chores map[string]func() error
+	// NotReady, if set, says why the node does not serve yet though its copies could, if that is so.
+	NotReady func() error
 	// FirstCommand, if set, starts the log of each shard that is made. For one cluster version, it must be the same in every release.
 	FirstCommand func(clusterVersion int) []byte
 	// RetainBytes of each shard's log are kept for a copy that is away. The default is 512 MiB.

@@ -319,8 +319,12 @@ func (h *Host) health(_ context.Context, poll *dispatch.Poll) (*dispatch.Health,
 	case poll.Version > m.Version && poll.From != "":
 		h.route.Refresh(poll.From)
 	}
-	if err := h.Ready(); err != nil {
-		health.Problem = err.Error()
+	problem := h.Ready()
+	if problem == nil && h.config.NotReady != nil {
+		problem = h.config.NotReady()
+	}
+	if problem != nil {
+		health.Problem = problem.Error()
 	}
 	health.LogBytes, _ = h.node.Disk()
 	for number, g := range h.node.Groups() {

@@ -63,7 +63,7 @@ func (h *Host) vouch(ctx context.Context, request *dispatch.Vouch) (waiting []ui
 		return nil, apierr.New(apierr.Conflict, "node %s %s", h.addr, describeUnreadable(unreadable))
 	case len(refused) == 0 && len(held) > 0:
 		return nil, apierr.New(apierr.Conflict, "node %s cannot go on with %s yet: the absent node may only be cut off, and would then let an old copy of this disk pass. "+
-			"Give the vouch again in %v, or as soon as that node's machine refuses connections", h.addr, listGroups(held), heldFor.Truncate(time.Second)+time.Second)
+			"Give the vouch again in %v, or as soon as that node's machine refuses connections", h.addr, listGroups(held), nextSecond(heldFor))
 	case len(refused) == 0:
 		return append(waiting, unreadable...), nil
 	case request.AcceptLoss:
@@ -98,6 +98,8 @@ func (h *Host) stoppedNodes(ctx context.Context) (stopped []placement.NodeID) {
 	return stopped
 }
 
+func nextSecond(d time.Duration) time.Duration { return d.Truncate(time.Second) + time.Second }
+
 func describeUnreadable(numbers []uint32) string {
 	return "cannot read its log of " + listGroups(numbers) + ". Nothing is lost, and it goes on once the disk works"
 }
@@ -117,11 +119,14 @@ func listGroups(numbers []uint32) string {
 func (h *Host) describeTrouble(d *dispatch.Description) {
 	groups := h.node.Groups()
 	var lossy, unreadable []uint32
+	var heldFor time.Duration
 	for _, number := range slices.Sorted(maps.Keys(groups)) {
 		wait := groups[number].Wait()
 		d.NeedsVouch = d.NeedsVouch || wait.Long
 		if wait.Long && wait.Lossy {
 			lossy = append(lossy, number)
+		} else if wait.Long && wait.Curable {
+			heldFor = max(heldFor, wait.Held)
 		}
 		if wait.Unreadable {
 			unreadable = append(unreadable, number)
@@ -134,6 +139,9 @@ func (h *Host) describeTrouble(d *dispatch.Description) {
 	d.LostData = len(lossy) > 0
 	if d.LostData {
 		d.Warnings = append(d.Warnings, "it has lost data of "+listGroups(lossy)+", and waits for the nodes that may hold it")
+	}
+	if heldFor > 0 {
+		d.Warnings = append(d.Warnings, fmt.Sprintf("a vouch for it is refused for another %v, unless the absent node's machine refuses connections", nextSecond(heldFor)))
 	}
 	if len(unreadable) > 0 {
 		d.Warnings = append(d.Warnings, "it "+describeUnreadable(unreadable))

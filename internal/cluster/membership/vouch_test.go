@@ -391,3 +391,28 @@ func TestNoVouchIsTakenBesideAnotherClusterThatIsSlow(t *testing.T) {
 		return nil
 	})
 }
+
+// The node was anchored to one that is now silent, and the third is back.
+func TestStatusSaysThatAVouchMustWait(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, nil)
+	third, restarted, holder := c.nodes[0], c.nodes[1], c.nodes[2]
+	c.write(1)
+	c.kill(third)
+	c.write(1)
+	c.stop(restarted)
+	c.net.isolate(holder.name)
+	c.start(third, restarted)
+	c.eventually(func() error {
+		if _, err := c.route.Vouch(c.ctx(patience), restarted.name); !apierr.Is(err, apierr.Conflict) {
+			return fmt.Errorf("the vouch is not refused: %w", err)
+		}
+		return nil
+	})
+	c.eventually(func() error {
+		if said := c.needsVouch(restarted).Warnings; !strings.Contains(strings.Join(said, " "), "a vouch for it is refused") {
+			return fmt.Errorf("status says only: %q", said)
+		}
+		return nil
+	})
+}

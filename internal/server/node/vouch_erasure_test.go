@@ -1,9 +1,13 @@
 package node_test
 
 import (
+	"errors"
+	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -64,6 +68,25 @@ func TestANodeThatHasLostDataRepeatsTheListedErasures(t *testing.T) {
 	if erased, reused := c.text("erased"), c.text("reused"); erased != "" || strings.Contains(reused, "Kowalska") || !strings.Contains(reused, "Grace") {
 		t.Errorf("the rooms have %q and %q", erased, reused)
 	}
+}
+
+// One of the node's audit files is a pipe, so its reading lasts until the test ends it.
+func TestStatusSaysThatAVouchedNodeStillRepeatsErasures(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, node.Config{})
+	c.down()
+	slow := strings.TrimSuffix(c.auditLogs[0], ".jsonl") + time.Now().UTC().Format("-2006-01-02T15-04-05.000.jsonl")
+	check(t, syscall.Mkfifo(slow, 0o600))
+	pipe := must(os.OpenFile(slow, os.O_RDWR, 0))
+	check(t, os.WriteFile(filepath.Join(c.configs[0].Dir, "vouched"), []byte("lost data"), 0o600))
+	n := must(node.Start(c.ctx, c.configs[0]))
+	c.nodes = []*node.Node{n}
+	c.eventually("the node waits for the erasures alone", func() bool { return strings.Contains(fmt.Sprint(n.Ready()), "erasures") })
+	if status := must(n.Route.Status(c.ctx)).Nodes[0]; status.Ready || !strings.Contains(status.Problem, "erasures") {
+		t.Errorf("status says %+v", status)
+	}
+	check(t, errors.Join(os.Remove(slow), pipe.Close()))
+	c.eventually("status says that the node is ready", func() bool { return must(n.Route.Status(c.ctx)).Nodes[0].Ready })
 }
 
 func loseBothCopiesOfAnErasure(t *testing.T, c *cluster) {
