@@ -34,14 +34,20 @@ func (l *Lane) ExpireSessions(logTime watermark.LogTime, tokenLife int64) (remov
 	return len(vacated), remaining
 }
 
-// Renew notes that a session has been given a new token, so that it does not expire before the token does.
-func (l *Lane) Renew(slot uint32) { l.Hear(slot, 0) }
+// Renew is Expect for a session that has been refused, or given a new token, which it must outlast.
+func (l *Lane) Renew(slot uint32) {
+	if l.time.Earlier() {
+		l.Hear(slot, 0) // Earlier releases took its margin away, and the watermarks that they served must not go back.
+		return
+	}
+	l.Expect(slot)
+}
 
 // Expect notes that a session has connected, so that it goes by its gateway's clock however long it had been silent.
 // It is dated just before this tick, since one that is heard in it loses its margin, and its reports are yet to come.
 func (l *Lane) Expect(slot uint32) {
 	if s := &l.sessions[l.seatOf(slot)]; s.heard < l.logTime {
-		l.Renew(slot)
+		l.Hear(slot, 0)
 		s.heard = l.logTime - 1
 	}
 }

@@ -121,6 +121,8 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [A short cut closed the connections that had delivered nothing](short-cut-closes-newcomers.md).
 - [A verdict that an erasure had revised turned provisional](revised-by-erasure-turns-provisional.md).
 - [A cut-off edge kept a client whose allowance ran on](introduced-client-late.md).
+- [A refusal took a straggler's margin away](refusal-takes-margin.md).
+- [The allowance ran on for a stream that was refused for want of buffers](buffer-refusal-unnamed.md).
 
 ## Misread tickets and sheets
 

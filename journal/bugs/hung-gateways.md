@@ -12,7 +12,9 @@
 
 **What failed.** At first the count was remembered for 12 s. Two of the wide model's 200 seeds then had a late client: the first of three gateways came back while it was still waiting at the others. A count is now remembered for 12 s per gateway.
 
-I also gave the whole 12 s at any allowance. At 3 s that made the wait five times as long, and failed `TestAGatewaysFailureDelaysOnlyTheRoomsOfItsSessions`, which holds the other side of the conflict. A gateway then added at most twice the allowance, which left a straggler late under an allowance of 6 s. But a client loses the same time whatever its allowance is. Each gateway now adds the whole 12 s, unless the allowance is no longer than the 3 s that may run before any fault is noticed. `TestAStragglerWithATinyAllowanceThatMeetsAHungGatewayIsNotLate` shows that.
+I also gave the whole 12 s at any allowance. At 3 s that made the wait five times as long, and failed `TestAGatewaysFailureDelaysOnlyTheRoomsOfItsSessions`, which holds the other side of the conflict. A gateway then added at most twice the allowance, which left a straggler late under an allowance of 6 s. But a client loses the same time whatever its allowance is. `TestAStragglerWithATinyAllowanceThatMeetsAHungGatewayIsNotLate` shows that.
+
+I then gave the whole 12 s above an allowance of 3 s, and nothing below, as that much may run before any fault is noticed. An independent test showed that this is no reason where the hang was noticed long before: at 3 s, a client that was up to date was late. Each gateway now adds 12 s at any allowance: `TestGatewaysThatHaveLongHungWidenTheMarginOfAnyAllowance`. The test of the other side allows exactly that much while its edge hangs, and nothing once the edge is killed.
 
 A margin that is always long enough [is worse](../right-before-quick.md#a-straggler-at-a-hung-gateway).
 

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**What failed, or is left.** Hearing it as a report does would take a straggler's margin away just before its backlog comes. So it is dated a millisecond earlier: `TestAStragglerKeepsItsMarginAsItConnects`.
+**What failed, or is left.** Hearing it as a report does would take a straggler's margin away just before its backlog comes. So it is dated a millisecond earlier: `TestAStragglerKeepsItsMarginUntilItDelivers`.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/watermark"
 	"example.com/freezeframe/internal/tools/launch"
 )
 
@@ -29,7 +30,6 @@ func TestAGatewaysFailureDelaysOnlyTheRoomsOfItsSessions(t *testing.T) {
 	over.sendAll(roomSeconds)
 
 	check(t, c.Signal(1+hung, syscall.SIGSTOP))
-	defer func() { check(t, c.Signal(1+hung, syscall.SIGCONT)) }()
 	const ticksToBeSure = 16 // four seconds, so that another edge's hiccup cannot pass for it
 	before := c.pauses("gateway_missing")
 	eventually(t, "the shard to miss the edge", func() error {
@@ -45,15 +45,22 @@ func TestAGatewaysFailureDelaysOnlyTheRoomsOfItsSessions(t *testing.T) {
 	cut := time.Now().UnixMilli()
 	check(t, c.Change(t.Context(), "/v1/settings", url.Values{"lateness_ms": {"3000"}}))
 
-	for _, edge := range []int{healthy, stopped, restarted} {
-		eventually(t, "the watermark of "+rooms[edge].id, func() error {
-			clocks := max(over.verdictAt(c.Client).Watermark, cut)
-			if v := rooms[edge].verdictAt(c.Client); v.Watermark < clocks || v.Status != verdict.Final {
-				return fmt.Errorf("it is %d ms behind the clock's, and the verdict is %s", clocks-v.Watermark, v.Status)
-			}
-			return nil
-		})
+	othersCatchUp := func(to, within int64) {
+		for _, edge := range []int{healthy, stopped, restarted} {
+			eventually(t, "the watermark of "+rooms[edge].id, func() error {
+				clocks := max(over.verdictAt(c.Client).Watermark-within, to)
+				if v := rooms[edge].verdictAt(c.Client); v.Watermark < clocks || v.Status != verdict.Final {
+					return fmt.Errorf("it is %d ms behind the clock's, and the verdict is %s", clocks-v.Watermark, v.Status)
+				}
+				return nil
+			})
+		}
 	}
+	// Anna could be waiting at the edge that hangs, so she gets 12 s beyond her allowance. Once it refuses, she cannot.
+	const marginForOneHung = 12_000
+	othersCatchUp(0, 3000+marginForOneHung-watermark.Lag)
+	c.Kill(1 + hung)
+	othersCatchUp(cut, 0)
 	// That took over four allowances.
 	held := rooms[hung]
 	if v := held.verdictAt(c.Client); v.Status != verdict.Provisional {

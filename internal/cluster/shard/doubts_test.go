@@ -61,6 +61,21 @@ func TestAStragglerWithATinyAllowanceThatMeetsAHungGatewayIsNotLate(t *testing.T
 	meetsHungGateways(t, 4250, 2)
 }
 
+func TestGatewaysThatHaveLongHungWidenTheMarginOfAnyAllowance(t *testing.T) {
+	for _, allowance := range []int64{1000, 3000} {
+		v := newOneViewer(t, allowance, 60_000)
+		v.shards[0].do(command.KindDoubts, &watermark.Doubts{Hung: 2})
+		for range 30 {
+			v.wait(1)
+			v.deliver("a", 1)
+		}
+		v.wait(22)
+		if late := v.lateAfterBacklog("a"); late > 0 {
+			t.Errorf("under an allowance of %d ms, %d reports are late", allowance, late)
+		}
+	}
+}
+
 // The count falls, as the hangs have ended or a new leader has yet to knock.
 func TestTheMarginOutlastsTheHangsForAClientThatIsStillOnItsWay(t *testing.T) {
 	v := newOneViewer(t, 20_000, 60_000)

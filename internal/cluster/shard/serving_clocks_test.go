@@ -104,15 +104,25 @@ func TestASessionThatWasRegisteredAheadGoesByTheGatewayThatItConnectsTo(t *testi
 	}
 }
 
-func TestAStragglerKeepsItsMarginAsItConnects(t *testing.T) {
-	v := newOneViewer(t, 120_000, 200_000)
-	v.wait(5)
-	v.deliver("a", 5)
-	v.wait(125)
-	v.connect("a")
-	v.wait(2)
-	if late := v.lateAfterBacklog("a"); late > 0 {
-		t.Errorf("%d reports are late", late)
+func TestAStragglerKeepsItsMarginUntilItDelivers(t *testing.T) {
+	for name, showUp := range map[string]func(v *oneViewer){
+		"connects": func(v *oneViewer) { v.connect("a") },
+		"is refused": func(v *oneViewer) {
+			v.shards[0].do(command.KindHeartbeat, &command.Heartbeat{Gateway: v.up["b"], Condition: watermark.RefusingByName, Waiting: []command.Address{v.at}})
+		},
+		"gets a new token": func(v *oneViewer) {
+			v.register("room", report.Session{ID: "s", Participant: "u-1", JoinedAt: v.joined})
+		},
+	} {
+		v := newOneViewer(t, 120_000, 200_000)
+		v.wait(5)
+		v.deliver("a", 5)
+		v.wait(125)
+		showUp(v)
+		v.wait(2)
+		if late := v.lateAfterBacklog("a"); late > 0 {
+			t.Errorf("%d reports are late if it first %s", late, name)
+		}
 	}
 }
 

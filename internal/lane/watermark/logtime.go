@@ -177,7 +177,7 @@ func (k *Timekeeper) Apply(t Tick) {
 	k.endWaitsOfRooms()
 
 	hung := k.countHung()
-	k.Lateness, k.Margin, k.advice = t.Lateness, max(t.Margin, marginFor(hung, t.Lateness)), nil
+	k.Lateness, k.Margin, k.advice = t.Lateness, max(t.Margin, marginFor(hung)), nil
 	if k.Lapsing == nil && !t.Earlier {
 		k.Lapsing = &k.ownClock().Lapsing
 	}

@@ -23,13 +23,7 @@ const (
 func Margin(lateness int64) int64 { return min(lateness/marginShare, longestMargin) }
 
 // marginFor returns what a client can lose at so many hung gateways. That does not depend on its allowance.
-// But one that runs out before anybody can notice a hang has no time left that a hang could stop.
-func marginFor(hung int, lateness int64) int64 {
-	if lateness <= silentAfter {
-		return 0
-	}
-	return int64(hung) * longestMargin
-}
+func marginFor(hung int) int64 { return int64(hung) * longestMargin }
 
 // countHung notes how many gateways hang at a tick, and returns how many a client that is still on its way can have met.
 // One that was at the first of them when the hangs ended may go on to all the others. The shard remembers that itself, so a new leader need not.

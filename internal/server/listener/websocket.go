@@ -89,6 +89,7 @@ func (c *conn) feed(w *workspace, data []byte) {
 		c.partial = bytes.Clone(data)
 	}
 	if !c.account() {
+		c.each(func(refused *channel) { refused.stream.NoteOverload() })
 		c.end(w, errBuffered)
 	}
 	if c.ending != nil {

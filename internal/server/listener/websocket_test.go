@@ -100,6 +100,9 @@ func TestUnfinishedMessagesAreBounded(t *testing.T) {
 		if !apierr.Is(b.ending, apierr.Overloaded) || b.server.buffered.Load() != maxBuffered {
 			t.Errorf("ending %v, with %d bytes held", b.ending, b.server.buffered.Load()-maxBuffered)
 		}
+		if _, overloaded := b.server.config.Batcher.Load(); !overloaded {
+			t.Error("the session's allowance runs on, though the gateway has refused it")
+		}
 	})
 }
 
