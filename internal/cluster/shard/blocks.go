@@ -20,6 +20,8 @@ type blockCoder struct {
 	projections, windows []byte
 	block                history.Coded
 	job                  *background.Job
+	// progress is told how many more reports have been coded.
+	progress func(reports int)
 }
 
 // code returns a stretch's block, which is valid until the next call.
@@ -79,6 +81,7 @@ func (c *blockCoder) codeRows(stretch *lane.Stretch, coded func(slot uint32, ser
 			if !yield(history.Series{Slot: slot, Records: c.records}) {
 				return
 			}
+			c.progress(len(series))
 			failed = coded(slot, series)
 			if failed != nil {
 				return

@@ -138,13 +138,16 @@ func (s *Shard) findBlocks(c *checkpoint) error {
 		reports += l.stretch.Reports()
 	}
 	var own []byte
+	coder := blockCoder{progress: func(int) {}}
 	if c.shipment != nil {
 		defer close(c.shipment.ready)
+		coder.progress = s.paceByCoding(c.bytes, reports)
+		defer s.sealer.ceiling.Store(0)
 		own = make([]byte, 0, int(s.sealer.reportBytes*1.1*float64(reports)))
 	} else if reports > 0 {
 		fetched = s.fetchBlocks(c)
 	}
-	coder := blockCoder{job: s.opt.Sealing.Start()}
+	coder.job = s.opt.Sealing.Start()
 	defer coder.job.Stop()
 	for i := range c.lanes {
 		coder.job.Yield()

@@ -11,8 +11,9 @@ import (
 // Reports stay in memory from when they are applied until their seal is written. When seals are slower than reports, something
 // has to wait, and it must not be Apply, since tickets wait for that. Each copy has a share of the node's memory:
 //
-//   - With a quarter of it waiting for a seal, one falls due.
-//   - With three quarters of it taken, a leader admits no more reports. Ticks and registrations go on, and so do tickets.
+//   - With a quarter of it waiting for a seal, one falls due. While a leader codes a seal, it admits at most that quarter.
+//     Otherwise, when reports come faster than its cores can seal them, each seal would be larger than the one before.
+//   - With three quarters of it taken, as behind a slow disk, a leader admits no more reports. Ticks, registrations and tickets go on.
 //   - With all of it taken, a copy rests between two entries until its seal is written. The last quarter has room for what a leader
 //     had already admitted, so this is for a follower that is slower or smaller than its leader. Its backlog waits in the log, on disk.
 //
@@ -21,8 +22,8 @@ import (
 const (
 	// mostShareBytes bounds a share on a large machine. Larger seals would only lengthen the replay after a restart.
 	mostShareBytes = 768 << 20
-	// A shorter period between seals than the usual 30 s needs that much less. If reports come faster than they are sealed, each
-	// seal is larger than the last until the share is full. So a share of many periods saves no more, and memory would grow for as long.
+	// A shorter period between seals than the usual 30 s needs that much less.
+	// A share of many periods would save no more in an overload, and memory would grow for as long.
 	shareBytesPerSecond = mostShareBytes / 30.0
 	// leastShareBytes has the largest command in its last quarter.
 	leastShareBytes = 128 << 20
@@ -87,10 +88,27 @@ func (s *Shard) addWindows(l *lane.Lane, mostBytes int) {
 	}
 }
 
+// paceByCoding sets the ceiling for a seal of so many bytes and reports. It returns the function that raises it as they are coded.
+//
+// A starved node takes a minute over a seal. If it let the whole quarter in at once, it would then save nothing until the seal's end.
+func (s *Shard) paceByCoding(bytes, reports int) (progress func(reports int)) {
+	// This part of the quarter is let in at once, so that a seal which keeps up holds nobody back.
+	const headStart = 0.25
+	quarter, coded := float64(s.share()/4), 0
+	progress = func(more int) {
+		coded += more
+		done := float64(coded) / float64(max(reports, 1))
+		s.sealer.ceiling.Store(int64(bytes) + int64(quarter*(headStart+(1-headStart)*done)))
+	}
+	progress(0)
+	return progress
+}
+
 // Admits makes the shard a multiraft.Paced.
 func (s *Shard) Admits(entry []byte) bool {
 	if command.HasReports(entry) {
-		return s.sealer.unsealed.Load() < s.share()/4*3
+		unsealed, ceiling := s.sealer.unsealed.Load(), s.sealer.ceiling.Load()
+		return unsealed < s.share()/4*3 && (ceiling == 0 || unsealed < ceiling)
 	}
 	return len(entry) < largeCommandBytes || !s.opt.Budget.awaitsSeal()
 }
