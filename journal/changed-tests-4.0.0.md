@@ -217,6 +217,7 @@ Independent tests of the fixes read these changes too.
 | --- | --- | --- |
 | `TestErasuresAreRepeatedAfterARestore`, `TestAnErasedNameOutlastsTheErasureOfItsRoom` | They end the session before the erasure | Looser, as the product changed: a session that had not ended is now reloaded without its name |
 | `TestAnOperatorCanReleaseAnAnchor`, and the two tests of overruled anchors | The first repeats its vouch, and the others accept a loss | Looser, as a vouch now outwaits a silent peer's hold |
+| The harness's checks that every call succeeds | They let an export break off while a name of its room is being erased | Looser, as [the product changed](bugs/harness-export-beside-name-erasure.md) |
 | The fault harness | It takes backups only at nodes | Narrower, as no edge serves them |
 | The tests of each release's data | They wait for the relay's watermark after every fixture with earlier rules | The contract allows it, but a watermark that fell back in the conversion and recovered would pass |
 | The mute property test | It demands 90% right in place of 75%, and lets any true cause be blamed on a borderline ticket | Stricter on the whole |

@@ -548,6 +548,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [False alarms of `drive` and `reuse`](false-alarms-of-two-drills.md).
 - [The fault harness passed a release that lost data](harness-blind-spots.md).
 - [False alarms of the fault harness](harness-false-alarms.md).
+- [The harness took an export that an erasure broke off for a slow recovery](harness-export-beside-name-erasure.md).
 - [The harness let a planted relay be `inconclusive`](planted-relay-may-be-inconclusive.md).
 - [The membership tests starved each other](starved-membership-tests.md).
 - [Tests failed when the disk stalled](tests-on-a-stalled-disk.md).

@@ -37,6 +37,16 @@ func (r *room) nameErasure(e *record.Event) delivery {
 	return undelivered()
 }
 
+// nameErasedDuring reports whether the erasure of any name in the room ran beside a call.
+func (r *room) nameErasedDuring(e *record.Event) bool {
+	for _, s := range r.sessions {
+		if s.nameErasure.mayShow(e) && !s.nameErasure.mustShow(e) {
+			return true
+		}
+	}
+	return false
+}
+
 // halfUnnamed reports whether a ticket in free text ran beside the erasure of a name that several sessions had. It may then find only those of other times.
 func (r *room) halfUnnamed(e *record.Event) bool {
 	sessions := 0
@@ -81,9 +91,9 @@ func (h *history) isGone(e *record.Event) bool {
 	}
 	overtaken := r.erasure.mayShow(e) && !r.erasure.mustShow(e)
 	if e.Status != http.StatusNotFound {
-		// An export that has begun can only break off, and a call that would store a name is told to try again.
+		// An export that has begun holds the room's names too, and can only break off. A call that would store a name is told to try again.
 		raced := e.Kind == record.Glimpse && (overtaken || r.nameErasure(e).mayShow(e) && !r.nameErasure(e).mustShow(e))
-		return overtaken && e.Kind == record.Export && e.Error == io.ErrUnexpectedEOF.Error() ||
+		return e.Kind == record.Export && e.Error == io.ErrUnexpectedEOF.Error() && (overtaken || r.nameErasedDuring(e)) ||
 			raced && e.Status == http.StatusServiceUnavailable && e.RetryAfter != "" && strings.Contains(e.Error, "erased")
 	}
 	switch from, needsSpan := readsFrom(e); refusalCode(e) {

@@ -33,3 +33,27 @@ func TestOnlyWhatCanBeGoneMayBeRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExportMayBreakOffOnlyWhileANameOfItsRoomIsErased(t *testing.T) {
+	const broken = "unexpected EOF"
+	// The name's erasure is under way from 100 to 200.
+	for name, c := range map[string]struct {
+		call record.Event
+		gone bool
+	}{
+		"before":             {record.Event{Kind: record.Export, Room: "erased", Start: 10, End: 99, Error: broken}, false},
+		"during":             {record.Event{Kind: record.Export, Room: "erased", Start: 90, End: 150, Error: broken}, true},
+		"after":              {record.Event{Kind: record.Export, Room: "erased", Start: 201, End: 210, Error: broken}, false},
+		"of another room":    {record.Event{Kind: record.Export, Room: "other", Start: 90, End: 150, Error: broken}, false},
+		"with another error": {record.Event{Kind: record.Export, Room: "erased", Start: 90, End: 150, Error: "context deadline exceeded"}, false},
+		"a ticket":           {record.Event{Kind: record.Ticket, Room: "erased", Start: 90, End: 150, Error: broken}, false},
+	} {
+		h := &history{rooms: map[string]*room{}}
+		for id, erasure := range map[string]delivery{"erased": {100, 200}, "other": undelivered()} {
+			h.rooms[roomKey(&record.Event{Room: id})] = &room{erasure: undelivered(), sessions: map[string]*session{"s-0": {nameErasure: erasure}}}
+		}
+		if gone := h.isGone(&c.call); gone != c.gone {
+			t.Errorf("%s: gone is %v", name, gone)
+		}
+	}
+}
