@@ -33,6 +33,20 @@ func TestADegreeOrAWeekdayBesideANameCostsNoQuestion(t *testing.T) {
 	}
 }
 
+// Tom was in that room at that time on several days, and had no episode.
+func TestAPlainComplaintWithNoEpisodeIsAnswered(t *testing.T) {
+	service := ticketsService(t)
+	for _, complaint := range []string{
+		"I lost audio from the host at 20:14", "I got no sound from the teacher at 20:14", "I lost connection to the meeting at 20:14",
+		"I lost the video of the presenter at 20:14", "Frozen picture of the speaker at 20:14", "It froze and the call dropped at 20:14",
+		"The video froze for most of the team at 20:14", "I lost access to the class at 20:14", "The video froze at 20:14 using Chrome", "Hi, 20:14",
+	} {
+		if _, err := service.Ask(t.Context(), complaint+" in room 7731.\nThanks,\nTom Lee", "Europe/Berlin", query.Options{At: tuesdayMorning}); err != nil {
+			t.Errorf("%q gets %v", complaint, err)
+		}
+	}
+}
+
 // Manila's letters are those of Los Angeles, Jerusalem's those of India, and Alaska's are not read at all.
 func TestAChoiceIsAnsweredWhenTypedInAnyZone(t *testing.T) {
 	service := ticketsService(t)

@@ -214,6 +214,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [Ordinary mutes opened an incident on a healthy relay](mutes-convict-relay.md).
 - [A room's pages counted a telephone's mute as time lost](pages-count-hearsay-mute.md).
 - [One viewer's stuck `sender_muted` hid a whole room's fault](one-informant-hides-fault.md).
+- ["I lost audio from the host at 20:41" was asked back](plain-tickets-asked-back.md).
 - [A choice that was typed as a ticket was asked back again](choice-in-an-unread-zone.md).
 - [A degree or a weekday beside a name cost a question](degree-after-a-name.md).
 - [Others' cameras that were off counted as lost](cameras-off-count-as-lost.md).

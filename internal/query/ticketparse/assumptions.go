@@ -49,10 +49,10 @@ func (m *message) mayGiveDay(o *option) string {
 	if len(o.days) > 0 {
 		return ""
 	}
-	unexplained := func(i int) bool { return !m.ofPlainComplaint(i, true) && !m.measures(i) }
+	unexplained := func(i int) bool { return !m.ofPlainComplaint(i, true) && !m.measures(i) && !m.tokens[i].is(figure) }
 	// In another language, a short word before the time is often a weekday's.
 	lead := m.phraseStart(o.first, func(t *token) bool { return t.is(at) }) - 1
-	if t := m.token(lead); (m.foreign || !m.namesTrouble) && t.text != "" && !t.used && (t.dotted || t.pause >= comma) && !t.is(trouble, media, at) && (len(t.text) <= 3 || t.unknown()) {
+	if t := m.token(lead); (m.foreign || !m.namesTrouble) && t.text != "" && !t.used && (t.dotted || t.pause >= comma) && !t.is(trouble, media, at, greeting) && (len(t.text) <= 3 || t.unknown()) {
 		return t.text
 	}
 	if word := m.firstWord(extent{o.end, m.clauseOf(o.extent).end}, unexplained); word != "" && o.shifted == 0 {
@@ -161,21 +161,31 @@ func (m *message) mayOwnTime(o *option) string {
 	// "At minute 19:45", and "with 19:20 left"
 	case nearest == o.first-1 && (t.is(unit) && lead.is(at) || t.key == "with"):
 		return t.text
-	// "It froze, and then my laptop died at 21:10"
-	case frozeEarlier && t.is(halts) && !lead.is(media, suffers, conjunction, then) && lead.key != "it" && lead.text != "" && !lead.used:
+	// "It froze, and then I stopped at 21:10". A call that drops is the trouble itself.
+	case frozeEarlier && t.is(halts) && !lead.is(media, event, conjunction, then) && !lead.is(suffers) && lead.key != "it" && lead.text != "" && !lead.used:
 		return t.text
-	// "It froze due to the update at 19:20"
-	case (frozeEarlier || told >= 0 && told < nearest) && !t.is(trouble, media, dayPart) && !m.measures(nearest) &&
-		lead.is(determiner, article) && (m.prev(nearest-1).is(to, from) || m.prev(nearest-1).is(of) && !t.is(event) && !m.prev(nearest-2).is(position, stage) || strings.HasSuffix(m.prev(nearest-1).key, " to")):
+	case (frozeEarlier || told >= 0 && told < nearest) && !t.is(trouble, media, dayPart) && !m.measures(nearest) && m.setsAgainstTrouble(nearest):
 		return t.text
 	}
-	// "At 20:47 I told the teacher that it froze"
+	// "At 20:47 I wrote in the chat that it froze"
 	for i := o.end + 1; i < m.sentenceOf(c).end && !plainTrouble(m.tokens[i]) && m.tokens[m.sentenceOf(c).first].is(at); i++ {
 		if m.tokens[i].is(errand, says, reports) && m.prev(i).is(writer) && m.tokens[i].key != "noticed" && !m.tokens[i].is(loses, perceives) && (told < 0 || told > i) {
 			return m.tokens[i].text
 		}
 	}
 	return ""
+}
+
+// relating has the prepositions that set one event against another. They are a closed class.
+var relating = regexp.MustCompile(` (?:(?:ahead|because|instead|short|spite|result|account|advance) of|(?:due|owing|thanks|prior|previous|subsequent|compared|close) to|(?:apart|aside) from|except for|other than) \S+$`)
+
+// setsAgainstTrouble reports whether the noun at i is another event, as in "ahead of the vote" or "due to the update".
+// After a plain preposition it only says more of the trouble, as in "no sound from the teacher", unless it is who was told of it.
+func (m *message) setsAgainstTrouble(i int) bool {
+	if m.prev(i).is(determiner, article) && m.prev(i-1).is(to) && m.hasKind(extent{m.clauseAt(i).first, i}, says) {
+		return true
+	}
+	return relating.MatchString(" " + keyOf(m.quote(extent{max(0, i-longestNounPhrase), i})))
 }
 
 // mayMoveRoom returns a word by which the room that the ticket names may not be the trouble's: one that its sentence does not account for.
