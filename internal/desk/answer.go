@@ -30,6 +30,8 @@ type answer struct {
 	verdict  *verdict.Verdict
 	question *apierr.Error
 	asked    apiclient.Ticket
+	// messages is that of the grievance which it answers.
+	messages int
 	// silent says that it is not worth a note.
 	silent bool
 	// final says that it will not change. Otherwise it may be final from finalAt.

@@ -24,6 +24,9 @@ type grievance struct {
 	written time.Time
 	// mayGoOn says that it is worth looking for further messages.
 	mayGoOn bool
+	// messages counts those of a chat up to the last in Body, and mayChange says that a further one could still alter Body.
+	messages  int
+	mayChange bool
 	// dealtWith says that it had its turn before the queue forgot the ticket, or before the queue began.
 	dealtWith bool
 }
@@ -37,7 +40,7 @@ func (d *Desk) complaintIn(ctx context.Context, e *entry, ticket Ticket) (grieva
 	}
 	lastWords := e.Created
 	if len(messages) > 0 {
-		g.Body, g.written = sittingOf(ticket.Subject, messages)
+		g.readSitting(messages, d.Vendor.Now())
 		lastWords = later(lastWords, messages[len(messages)-1].At)
 	}
 	// The queue must remember the ticket until its floor has passed all that has been read.
@@ -72,14 +75,16 @@ func messagesOf(ctx context.Context, ticket Ticket, created time.Time) (messages
 	return messages, err
 }
 
-// sittingOf joins the messages around the first that tells of a trouble, or else that gives a time, or else around the very first.
+// readSitting joins the messages around the first that tells of a trouble, or else that gives a time, or else around the very first.
 // Their time is that of the first from there on which counts back from when it was written, as "just now" does, or else of that one.
-func sittingOf(subject string, messages []Message) (text string, written time.Time) {
-	first := slices.IndexFunc(messages, func(m Message) bool { return topicOf(subject+"\n"+m.Text) == trouble })
+func (g *grievance) readSitting(messages []Message, now time.Time) {
+	first := slices.IndexFunc(messages, func(m Message) bool { return topicOf(g.Subject+"\n"+m.Text) == trouble })
+	// A message can take a while to be shown.
+	g.mayChange = g.Chat != nil && (first < 0 || now.Sub(messages[first].At) <= oneSitting+listLag)
 	if first < 0 {
 		first = max(slices.IndexFunc(messages, givesTime), 0)
 	}
-	written = messages[first].At
+	written := messages[first].At
 	sitting := slices.DeleteFunc(slices.Clone(messages), func(m Message) bool { return m.At.Sub(written).Abs() > oneSitting })
 	if i := slices.IndexFunc(sitting, func(m Message) bool { return !m.At.Before(written) && countsBack(m) }); i >= 0 {
 		written = sitting[i].At
@@ -88,7 +93,7 @@ func sittingOf(subject string, messages []Message) (text string, written time.Ti
 	for _, m := range sitting {
 		lines = append(lines, m.Text)
 	}
-	return strings.Join(lines, "\n"), written
+	g.Body, g.written, g.messages = strings.Join(lines, "\n"), written, slices.Index(messages, sitting[0])+len(sitting)
 }
 
 // quietFrom returns the time of the last message that follows the one at some time with no long pause between.

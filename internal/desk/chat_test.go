@@ -251,3 +251,37 @@ func withBody(response *http.Response, body string) *http.Response {
 	response.Body = io.NopCloser(strings.NewReader(body))
 	return response
 }
+
+func TestAChatThatGoesOnAfterItsNoteGetsASecondIfItsVerdictChanges(t *testing.T) {
+	for name, chat := range map[string]struct {
+		first string
+		pause time.Duration
+		notes []string
+	}{
+		"the time is corrected":     {"My video froze at 19:02.", 20 * time.Second, []string{"the relay", "the viewer"}},
+		"the complaint comes later": {"This is about the class at 19:02.", 20 * time.Minute, []string{"the relay", "the viewer"}},
+		"another sitting begins":    {"My video froze at 19:02.", 6 * time.Minute, []string{"the relay"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			forEachVendor(t, func(r *rig) {
+				r.judge = func(t apiclient.Ticket) (*verdict.Verdict, error) {
+					if strings.Contains(t.Text, complaint.Body) {
+						return found(verdict.Viewer, verdict.Final), nil
+					}
+					return found(verdict.Relay, verdict.Final), nil
+				}
+				r.pass(time.Second)
+				id := r.submit(desktest.Ticket{Customer: anna, Messaging: true, Body: chat.first})
+				r.pass(chat.pause)
+				r.expect(id, "the relay")
+				r.Reply(id, complaint.Body)
+				r.pass(20 * time.Minute)
+				r.expect(id, chat.notes...)
+				if asked := r.questions(); len(asked) != len(chat.notes) {
+					r.t.Errorf("the cluster was asked %+v", asked)
+				}
+				r.expectMetric("freezeframe_desk_open_tickets 0")
+			})
+		})
+	}
+}

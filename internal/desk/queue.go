@@ -41,6 +41,9 @@ type entry struct {
 	// Doubt says that one more note was sent, and may have been written.
 	Doubt bool `json:"doubt,omitzero"`
 	Done  bool `json:"done,omitzero"`
+	// Listens says that a further message of its chat could change what is judged, and Judged how many its final answer has read.
+	Listens bool `json:"listens,omitzero"`
+	Judged  int  `json:"judged,omitzero"`
 
 	id string
 	// due is when to work on it, and settled when the note in doubt can no longer be under way.
@@ -52,6 +55,9 @@ type entry struct {
 }
 
 func (e *entry) latest() time.Time { return later(e.Created, e.Updated) }
+
+// heedsChanges reports whether a change to the ticket could bring it a note.
+func (e *entry) heedsChanges() bool { return len(e.Told) == 0 || e.Listens && len(e.Told) < maxNotes }
 
 // header is the state of the whole queue.
 type header struct {
@@ -82,10 +88,8 @@ type queue struct {
 
 // remembered is what the queue knows of a ticket, even while a step has its entry.
 type remembered struct {
-	latest time.Time
-	// floor is the entry's Floor.
-	floor       time.Time
-	done, noted bool
+	latest             time.Time
+	done, noted, heeds bool
 	// stirred says that it has changed since a step last took it.
 	stirred bool
 }
@@ -138,7 +142,7 @@ func (q *queue) load(account string) error {
 }
 
 func (q *queue) admit(e *entry) {
-	q.known[e.id] = remembered{latest: e.latest(), floor: e.Floor, done: e.Done, noted: len(e.Told) > 0}
+	q.known[e.id] = remembered{latest: e.latest(), done: e.Done, noted: len(e.Told) > 0, heeds: e.heedsChanges()}
 	if !e.Done {
 		q.open++
 		q.wait(e)
@@ -172,7 +176,7 @@ const (
 	bySweep
 )
 
-// add takes in a ticket that is new, or that has changed and has had no note. It is durable after sync, which a repeat must wait for too.
+// add takes in a ticket that is new, or whose change could bring it a note. It is durable after sync, which a repeat must wait for too.
 func (q *queue) add(a Arrival, heard route) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -182,23 +186,39 @@ func (q *queue) add(a Arrival, heard route) error {
 	switch {
 	case known && !changed, !known && a.latest().Before(q.header.Floor):
 		return nil
-	case known && (r.noted || !r.done):
+	case known && (!r.heeds || !r.done):
 		q.stir(a)
 		return nil
+	case r.noted:
+		// It has had its place, and most such changes are only its own note, so it must not stop a sweep.
 	// Finished tickets never keep out those of a sweep, as they can be forgotten only once its mark has passed them.
 	case q.open >= q.limit, heard == byWebhook && len(q.known) >= q.limit*rememberedPerOpen:
 		return errFull
 	}
 	now := time.Now()
-	e := &entry{id: a.ID, Created: a.Created, Updated: later(a.Updated, r.latest), Floor: r.floor, admitted: now, due: now}
-	if !known && a.Created.Before(q.header.Floor) {
+	e := &entry{id: a.ID, Created: a.Created, admitted: now, due: now}
+	if known {
+		if err := q.read(e); err != nil {
+			return err
+		}
+	} else if a.Created.Before(q.header.Floor) {
 		e.Floor = q.header.Floor
 	}
+	e.Updated, e.Done = later(a.Updated, r.latest), false
 	if err := write(q.db, ticketPrefix+e.id, e); err != nil {
 		return err
 	}
 	q.admit(e)
 	return nil
+}
+
+// read fills in what is stored of an entry.
+func (q *queue) read(e *entry) error {
+	stored, closer, err := q.db.Get([]byte(ticketPrefix + e.id))
+	if err != nil {
+		return err
+	}
+	return errors.Join(json.Unmarshal(stored, e), closer.Close())
 }
 
 // stir notes a change to a known ticket. If that is waiting for its first note, it is due at once.
@@ -245,7 +265,7 @@ func (q *queue) release(entries []*entry) (err error) {
 	for _, e := range entries {
 		r := q.known[e.id]
 		// The step may have read the ticket just before the complaint was added to it.
-		if r.stirred && len(e.Told) == 0 {
+		if r.stirred && e.heedsChanges() {
 			e.Done, e.due = false, time.Now()
 		}
 		e.Updated = later(e.Updated, r.latest)

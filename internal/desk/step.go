@@ -98,7 +98,8 @@ func (d *Desk) consider(ctx context.Context, e *entry, ticket Ticket) *plan {
 		d.failed(ctx, "read", err)
 		return nil
 	}
-	if words.dealtWith {
+	e.Listens = words.mayChange
+	if words.dealtWith || e.Judged > 0 && e.Judged == words.messages {
 		e.Done = true
 		return nil
 	}
@@ -107,6 +108,7 @@ func (d *Desk) consider(ctx context.Context, e *entry, ticket Ticket) *plan {
 		d.failed(ctx, "ask", err)
 		return nil
 	}
+	said.messages = words.messages
 	if said.silent && words.mayGoOn {
 		said.final, said.finalAt = false, time.Time{}
 	}
@@ -135,6 +137,9 @@ func (e *entry) told(reference string) {
 // follow ends the ticket if an answer is final, and otherwise says when to look again.
 func (e *entry) follow(said answer) {
 	e.Done, e.due = said.final, later(said.finalAt, time.Now().Add(finalPause))
+	if said.final && len(e.Told) > 0 {
+		e.Judged = said.messages
+	}
 }
 
 func (d *Desk) post(ctx context.Context, plans []*plan) {

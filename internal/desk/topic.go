@@ -45,7 +45,7 @@ var (
 		`vídeo, imagen, sonido, pantalla, conexión, cámara`)
 	faults = "(?:" + stops + "|" + words(
 		`no, not, \pL+n.t, cannot, lost, los[ei]*, broke*, fail*, bad, poor, terrible, awful, unusable, problems?, issues?, trouble, went, gone`,
-		`kein*, nicht, weg, schlecht*, störung*, probleme?`,
+		`kein*, nichts?, weg, schlecht*, störung*, probleme?`,
 		`pas, plus, bloqu*, perdu*, problèmes?, mauvais*`,
 		`sin, perd*, problemas?, mal*`) + ")" //nolint:misspell // It is Spanish.
 	// stops are the faults that may tell of a call even if nothing says what they befell.
@@ -54,6 +54,18 @@ var (
 		`hing, häng*, schwarz*, abgebrochen, stehen, ausgefallen`,
 		`coup[ée]e?s?, coup(?:ait|er), noire?`,
 		`cort*, negra, par[óo]`)
+	// senses are what a person could not do.
+	senses = words(
+		`see, seen, saw, hear*, watch*, listen*, visible, audible`,
+		`sehen, sah, gesehen, hör*, gehört`,
+		`voir, voyai*, vu, entend*`,
+		`ver, ve[íi]a*, o[íi]r, o[íi]a*, escuch*`)
+	// attendance is all that it takes to say when somebody was in a meeting, or when something happened that another clause tells of.
+	attendance = words(
+		`i, we, it, that, this, was, were, the, a, your, my, our, at, on, in, for, from, to, around, about, am, pm, last, today, yesterday, night, morning, afternoon, evening, *day, attended, joined, booked, bought, happened`,
+		`ich, wir, es, das, war*, habe*, im, um, am, gegen, uhr, heute, gestern, *tag, abend, teilgenommen, gebucht`,
+		`j, je, ai, c, étai*, au, à, le, la, du, vers, h, hier, soir, assisté, réservé`,
+		`fue, estuve, asistí, en, el, al, las, ayer, hoy`)
 	meetings = words(
 		`webinars?, class(?:es)?, meetings?, lessons?, sessions?, lectures?, presentations?, keynote, talk, workshop, seminar, course, training, event, demo, room`,
 		`*kurs, *stunde, vortrag, sitzung, besprechung, raum`,
@@ -78,6 +90,8 @@ var (
 var (
 	symptom, medium, fault, stop, meeting, affair = whole(symptoms), whole(media), whole(faults), whole(stops), whole(meetings), whole(affairs)
 
+	sense, mereAttendance = whole(senses), regexp.MustCompile(`^\PL*(?:(?:` + attendance + "|" + meetings + `)(?:\PL+|$))*$`)
+
 	otherThings = "(?:" + affairs + "|" + holdings + ")"
 	mishaps     = "(?:" + symptoms + "|" + faults + ")"
 	// ofOtherThings is a mishap that is said of business, as in "freeze my subscription" or "the payment page is stuck",
@@ -91,7 +105,8 @@ var (
 	// purchase is what was paid for, which need not be what failed: "my payment for the video course failed".
 	purchase = regexp.MustCompile("(" + affairs + `(?: \pL+)?) (?:for|für|pour|por|para) (?:[\pL'’]+ ){1,2}(?:` + media + "|" + meetings + `)\b`)
 
-	clauseEnds = regexp.MustCompile(`[.,;!?](?:\s|$)|\n|\s(?:-|and|but|because|since|as|so|when|while|after|und|aber|weil|et|mais|car|y|pero|porque)\s`)
+	sentenceEnds = regexp.MustCompile(`[.!?](?:\s|$)|\n`)
+	clauseEnds   = regexp.MustCompile(`[.,;!?](?:\s|$)|\n|\s(?:-|and|but|because|since|as|so|when|while|after|und|aber|weil|et|mais|car|y|pero|porque)\s`)
 	// signature is the last lines of a text, if each of their words has a capital, as a person's or a firm's name does.
 	signature = regexp.MustCompile(`(\S)(?:\s*\n *\p{Lu}\p{Ll}+(?:[ ,&|-]+(?:of |\p{Lu}\pL*)+)*)+\s*$`)
 )
@@ -107,12 +122,26 @@ func topicOf(text string) topic {
 		if symptom.MatchString(rest) || symptom.MatchString(clause) && ofACall || medium.MatchString(unbought) && fault.MatchString(unbought) {
 			return trouble
 		}
+		// Without a time, "I have not heard" is as likely to be of an answer to a mail.
+		if sense.MatchString(clause) && fault.MatchString(clause) && !affair.MatchString(clause) && givesTime(Message{Text: clause}) {
+			return trouble
+		}
 		mayBeTrouble = mayBeTrouble || stop.MatchString(rest) || meeting.MatchString(unbought) && fault.MatchString(unbought)
 	}
+	mayBeTrouble = mayBeTrouble || slices.ContainsFunc(append(clausesOf(text), sentenceEnds.Split(strings.ToLower(text), -1)...), leavesBusiness)
 	if !mayBeTrouble && slices.ContainsFunc(clausesOf(signature.ReplaceAllString(text, "$1")), affair.MatchString) {
 		return business
 	}
 	return unclear
+}
+
+// leavesBusiness reports whether some words speak of no business, but of picture or sound, or of something that happened at a time.
+// What they say of it need not be known, as no list has all the ways in which a call goes wrong.
+func leavesBusiness(part string) bool {
+	if affair.MatchString(part) {
+		return false
+	}
+	return medium.MatchString(part) || sense.MatchString(part) || !mereAttendance.MatchString(part) && givesTime(Message{Text: part})
 }
 
 func clausesOf(text string) []string {

@@ -280,6 +280,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [The Kotlin client dialled only the first address of a name](kotlin-first-address.md).
 - [A desk whose clock was ahead missed tickets](desk-clock-ahead.md).
 - [A complaint was taken for a question on billing](desk-complaint-taken-for-billing.md).
+- [A chat got its only note before the complaint was typed](desk-chat-noted-too-soon.md).
 - [Imported tickets hid a new one from the sweep](desk-imported-tickets.md).
 - [A complaint got no note if the desk had read its chat too early](desk-late-complaint-in-a-chat.md).
 - [A question back was taken for final during an outage](desk-question-final.md).

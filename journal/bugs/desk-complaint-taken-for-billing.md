@@ -11,3 +11,10 @@
 **Test.** `TestAComplaintWithAWordOfBusinessGetsItsNote` and `TestTopics`.
 
 **Cost.** A ticket on billing with a stray word such as "stuck" gets a needless note, if it also gives a time at which its writer was in a room.
+
+## Complaints in other words
+
+An independent test of the help desks wrote "I couldn't see the teacher at 21:19. I would like a refund", and 15 more like it, which got no note. One word of business outweighed any complaint that the lists did not know.
+
+Now the complaint need not be known. A ticket is not business if a clause or a sentence has no such word, and speaks of picture, sound, seeing or hearing, or gives a time and says more than that somebody was there. `TestTopics` has the cases.
+It costs a needless note on some billing tickets that give a time at which their writer was in a room.
