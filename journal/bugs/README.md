@@ -400,6 +400,8 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [A rehearsal of the upgrade acknowledges the running cluster's reports](trial-of-the-upgrade.md).
 - [A trial restore told the real webhook that an incident had ended](trial-posts-webhook.md).
 - [The loss of two disks undid an erasure, also for later restores](vouch-undoes-erasure.md).
+- [After a vouch, an erasure that was logged only by its hashes was not repeated](vouch-skips-hashed-erasure.md).
+- [After a vouch, a large room's erasure took early registrations for a later meeting](vouch-spares-large-room.md).
 
 ## Erasure and expiry
 
@@ -467,6 +469,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [`backup` replaced another cluster's backup from before 4.0.0](backup-replaces-old-stranger.md).
 - [`status` missed an archive that hung](status-misses-hung-archive.md).
 - [`init --as trial` said that the cluster "still runs on , so"](trial-names-no-node.md).
+- [`--as replacement` went on refusing the old tokens](replacement-keeps-refusing.md).
 
 ## Exports and recordings
 

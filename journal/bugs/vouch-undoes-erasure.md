@@ -14,10 +14,10 @@
 
 ## In the running cluster
 
-**Fix.** A node that is vouched for notes that on its disk. Once its copies serve, it reads its own audit files, and repeats the erasures that the list lacks. If it had lost data, it also repeats the list's erasures of the last day, as another shard may have lost them, and is not ready meanwhile. A room in which a later meeting has begun loses only the earlier one's names. An independent test found that a session which was registered ahead passed for such a meeting, so the erasure's own sessions now rule that out. It also found that an erasure which had got 404 was repeated, and took a name that was registered later. So only those are repeated whose ids the node's log has, which leaves out any that it only caught up on.
+**Fix.** A node that is vouched for notes that on its disk. Once its copies serve, it reads its own audit files, and repeats the erasures that the list lacks. If it had lost data, it also repeats the list's erasures of the last day, as another shard may have lost them, and is not ready meanwhile. A room in which a later meeting has begun loses only the earlier one's names. An independent test found that a session which was registered ahead passed for such a meeting, so the erasure's own sessions now rule that out. It also found that an erasure which had got 404 was repeated, and took a name that was registered later. So only those are repeated that have ids or sessions, which show that they found something.
 
 **Tests.** `TestAnErasureOutlivesTheDisksOfBothCopiesThatMadeIt` and `TestANodeThatHasLostDataRepeatsTheListedErasures`.
 
 **Cost.** Such a node is ready up to 30 s later.
 
-**What is left.** The other processes serve the room between the vouch and the repeat, which needs every shard. A false vouch that rolls back another shard than the list's is not noticed. And a log on standard output cannot be read back: all that is left is then just what a cluster without the erasure would have left. `TestAnErasureOutlivesBothCopiesWhoseAuditLogsArePipes` shows that, and is expected to fail.
+**What is left.** The other processes serve the room between the vouch and the repeat, which needs every shard. In a room of over 1,000, a registration in that time can leave the erased meeting with all but its names. A false vouch that rolls back another shard than the list's is not noticed. And a log on standard output cannot be read back: all that is left is then just what a cluster without the erasure would have left. `TestAnErasureOutlivesBothCopiesWhoseAuditLogsArePipes` shows that, and is expected to fail.

@@ -7,6 +7,7 @@ import (
 
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lib/apierr"
 )
 
 // EraseUndoneRoom is EraseAgain for a room in the backup of a cluster that a release before 4.0.0 had restored, and that
@@ -18,19 +19,24 @@ func (r *Router) EraseUndoneRoom(ctx context.Context, room string, at int64, era
 	if err != nil {
 		return err
 	}
-	if standing.Room.Lanes == 0 || standing.Erasing || max(standing.ErasedAt, standing.Created) >= at {
+	// Earlier releases noted neither an erasure's sessions nor a room's latest registration.
+	unusedSince := len(erased) > 0 && standing.Registered < at
+	if unusedSince || standing.Room.Lanes == 0 || standing.Erasing || max(standing.ErasedAt, standing.Created) >= at {
 		return r.EraseAgain(ctx, room, "", at)
 	}
 	found, err := r.open(room).Ask(ctx, &scan.Question{Everyone: true})
 	if err != nil {
 		return err
 	}
-	earlier, wentOn := map[string]bool{}, false
+	earlier, wentOn, latestJoin := map[string]bool{}, false, at
+	for _, s := range erased {
+		latestJoin = max(latestJoin, s.JoinedAt)
+	}
 	for _, m := range found.People {
 		wasAhead := func(s command.ErasedSession) bool { return s.JoinedAt == m.From }
-		if m.From > at && !slices.ContainsFunc(erased, wasAhead) {
-			wentOn = true
-		} else if m.Name != "" {
+		wentOn = wentOn || m.From > at && !slices.ContainsFunc(erased, wasAhead)
+		// A crowd has only its latest joined_at. The erasure of a name spares a later meeting's sessions by itself.
+		if m.Name != "" && m.From <= latestJoin {
 			earlier[m.Participant] = true
 		}
 	}
@@ -38,12 +44,13 @@ func (r *Router) EraseUndoneRoom(ctx context.Context, room string, at int64, era
 		return r.EraseAgain(ctx, room, "", at)
 	}
 	for participant := range earlier {
-		if err := r.EraseAgain(ctx, room, participant, at); err != nil {
+		// One who has only the later meeting's sessions counts as unknown.
+		if err := r.EraseAgain(ctx, room, participant, at); err != nil && !apierr.Is(err, apierr.UnknownParticipant) {
 			return err
 		}
 	}
 	if len(earlier) > 0 {
-		slog.Warn("the backup has an erased meeting in one room with a later one, so it has lost only its names; erase the room if both must go", "room", room)
+		slog.Warn("an erased meeting has come back into one room with a later one, so it has lost only its names; erase the room if both must go", "room", room)
 	}
 	return nil
 }

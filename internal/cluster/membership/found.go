@@ -57,8 +57,8 @@ type Backup struct {
 	// Origin is that of the backup's cluster, and Members are its last nodes, if those are known. It may have had FormerMembers before.
 	Origin                 uint64
 	Members, FormerMembers []string
-	// TokenOrigin is as in that cluster's placement.Lineage.
-	TokenOrigin uint64
+	// TokenOrigin is as in that cluster's placement.Lineage, and LaterTokenOrigin as in that of the last one to have replaced it.
+	TokenOrigin, LaterTokenOrigin uint64
 	// As is the operator's word on what the restore is for, if they have given it.
 	As placement.Purpose
 	// FoundingShards is less than Shards if that cluster had added some.
@@ -217,7 +217,11 @@ func (a *attempt) plan(founders []placement.Node, shards int, now time.Time) (*p
 	// A restored cluster is younger than its backup, even if this node's clock is behind.
 	m.Lineage = placement.Lineage{Founded: max(m.Lineage.Founded, backup.Taken+1), RestoredFrom: backup.Source, Trial: a.predecessor.Serves}
 	if !m.Lineage.Trial {
-		m.Lineage.Inherited, m.Lineage.TokenOrigin = backup.origin(), backup.TokenOrigin
+		m.Lineage.Inherited, m.Lineage.TokenOrigin = backup.origin(), cmp.Or(backup.LaterTokenOrigin, backup.TokenOrigin)
+	}
+	// A later cluster may have been unsure whether the backup's still ran. The operator's word ends that doubt.
+	if backup.As == placement.Replacement {
+		m.Lineage.TokenOrigin, m.Lineage.FormerTokenOrigin = backup.TokenOrigin, backup.LaterTokenOrigin
 	}
 	if len(a.predecessor.SilentAt) > 0 {
 		m.Lineage.TokenOrigin = m.Cluster

@@ -25,6 +25,8 @@ type Lineage struct {
 	Trial bool `cbor:",omitempty"`
 	// TokenOrigin, if set, stands for the origin in tokens. It is the id of the line's last cluster whose predecessor may have run on.
 	TokenOrigin uint64 `cbor:",omitempty"`
+	// FormerTokenOrigin, if set, is that of an earlier restore of the backup, whose tokens this cluster takes too.
+	FormerTokenOrigin uint64 `cbor:",omitempty"`
 }
 
 // Purpose is an operator's word on what a restore is for. Without it, the restore finds that out.

@@ -26,6 +26,7 @@ func (s *Shard) Standing(q *eraser.StandingQuestion) (found eraser.Standing, err
 		if home != nil {
 			home.mu.RLock()
 			found.Room, found.Erasing, found.Created = s.room(home), home.head.Erasing, home.head.began()
+			found.Registered = home.head.Registered
 			home.mu.RUnlock()
 		}
 		found.ErasedAt, err = s.tombstones().RoomErasedAt(q.Room)

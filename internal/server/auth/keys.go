@@ -21,6 +21,8 @@ type Keys struct {
 	TokenLife time.Duration
 	// Origin names the cluster in tokens, and stays the same when that is restored. Set it before the first token.
 	Origin uint64
+	// FormerOrigin, if set, is also taken in tokens.
+	FormerOrigin uint64
 	// Trial says that the cluster is or may be a trial restore, and so takes no token that names no cluster.
 	Trial bool
 

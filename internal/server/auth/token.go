@@ -25,6 +25,16 @@ const (
 	personBytes  = 8
 )
 
+// ServeCluster sets which clusters' tokens the keys give and take. Call it before the first token.
+func (k *Keys) ServeCluster(m *placement.Map) {
+	k.Origin, k.Trial = m.Tokens()
+	k.FormerOrigin = m.Lineage.FormerTokenOrigin
+}
+
+func (k *Keys) takes(origin uint64) bool {
+	return placement.SameLine(origin, k.Origin) || k.FormerOrigin != 0 && origin == k.FormerOrigin
+}
+
 // Token returns the credential with which a participant's session at the address reports.
 func (k *Keys) Token(at command.Address, participant string, now time.Time) string {
 	person := sha256.Sum256([]byte(participant))
@@ -94,7 +104,7 @@ func (k *Keys) readToken(token string, now time.Time) (fields tokenFields, err e
 	case len(b) == addressBytes: // Releases before 4.0.0 named no cluster.
 	case len(b) != addressBytes+originBytes && len(b) != addressBytes+originBytes+personBytes:
 		return fields, errNoToken
-	case !placement.SameLine(binary.BigEndian.Uint64(b[addressBytes:]), k.Origin):
+	case !k.takes(binary.BigEndian.Uint64(b[addressBytes:])):
 		return fields, errOtherCluster
 	default:
 		fields.person = b[addressBytes+originBytes:]

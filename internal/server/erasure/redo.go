@@ -35,8 +35,8 @@ func (e *Eraser) Redo(ctx context.Context, logs []string, lostData bool) error {
 	kept, all := len(distinct(listed)), distinct(slices.Concat(listed, logged))
 	lost, since := all[kept:], e.Now().Add(-missedFor).UnixMilli()
 	recent := slices.DeleteFunc(all[:kept], func(x Erasure) bool { return !lostData || x.At < since })
-	// One without ids may have found nothing. It then left no tombstone, and a repeat would take what was registered after it.
-	confirmed := slices.DeleteFunc(slices.Concat(lost, recent), func(x Erasure) bool { return !x.HasIDs() })
+	// One with neither ids nor sessions may have found nothing. It then left no tombstone, and a repeat would take what was registered after it.
+	confirmed := slices.DeleteFunc(slices.Concat(lost, recent), func(x Erasure) bool { return !x.HasIDs() && len(x.Sessions) == 0 })
 	if err := e.repeatAll(ctx, &Owed{Erasures: confirmed, UndoneBefore: math.MaxInt64}); err != nil {
 		return err
 	}

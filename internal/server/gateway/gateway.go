@@ -167,7 +167,7 @@ func (f *gateway) serve(ctx context.Context, socket net.Listener, member *node.N
 	}
 	f.api.SignIn.Cluster = member.Route.Cluster()
 	if m, _ := member.Route.Map(); m != nil {
-		f.api.Keys.Origin, f.api.Keys.Trial = m.Tokens()
+		f.api.Keys.ServeCluster(m)
 	}
 	registrations := ingest.NewRegistrations(link)
 	allowance := func() time.Duration {

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -75,7 +74,7 @@ func describeBackup(file io.ReaderAt, size int64, erasures []byte) (*membership.
 	}
 	refers, err := from.RefersToArchive()
 	return &membership.Backup{
-		Source: placement.Source(from.Source()), Origin: from.Origin, TokenOrigin: cmp.Or(tokenOrigin, from.TokenOrigin),
+		Source: placement.Source(from.Source()), Origin: from.Origin, TokenOrigin: from.TokenOrigin, LaterTokenOrigin: tokenOrigin,
 		Members: slices.Compact(slices.Sorted(slices.Values(logged))), FormerMembers: from.Members,
 		Shards: from.Shards, FoundingShards: from.FoundingShards, Snapshot: from.Snapshot,
 		Needs: membership.Needs{Archive: refers, Edges: from.Edges}, Erasures: erasures,

@@ -22,7 +22,7 @@ func (c *cluster) takesTokensOf(other *placement.Map) bool {
 	file := auth.NewFile(now)
 	keysOf := func(m *placement.Map) *auth.Keys {
 		keys := auth.NewKeys(file)
-		keys.Origin, keys.Trial = m.Tokens()
+		keys.ServeCluster(m)
 		return keys
 	}
 	own, _ := c.nodes[0].Route.Map()
@@ -57,14 +57,22 @@ func (c *cluster) outOfReach() node.Config {
 func TestASecondRestoreOfABackupTakesTheTokensOfAFirstThatWasUnsure(t *testing.T) {
 	t.Parallel()
 	c := start(t, 1, node.Config{})
+	old, _ := c.nodes[0].Route.Map()
 	backup := c.backupFile()
 	c.down()
 	unsure := restore(t, backup, nil, 1, c.outOfReach())
 	first, _ := unsure.nodes[0].Route.Map()
 	unsure.eraseAndLog("unknown", "") // so that its log is sure to have a mark
 	unsure.down()
-	if !unsure.restored(backup, node.Config{}).takesTokensOf(first) {
-		t.Error("the second restore refuses the first one's tokens")
+	// The old cluster may still run, unless the operator says that it is gone.
+	for as, takesOld := range map[placement.Purpose]bool{"": false, placement.Replacement: true} {
+		second := plan(t, 1, c.outOfReach())
+		second.restoreAs = as
+		check(t, second.found(backup, must(owedTo(backup, unsure.auditLogs...))))
+		if !second.takesTokensOf(first) || second.takesTokensOf(old) != takesOld {
+			t.Errorf("a second restore as %q takes the first one's tokens: %v, and the old cluster's: %v", as, second.takesTokensOf(first), second.takesTokensOf(old))
+		}
+		second.down()
 	}
 }
 

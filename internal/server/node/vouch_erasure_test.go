@@ -41,30 +41,75 @@ func TestAnErasureOutlivesBothCopiesWhoseAuditLogsArePipes(t *testing.T) {
 	loseBothCopiesOfAnErasure(t, c)
 }
 
-// The list has two erasures that their rooms' shards have lost, and one that found nothing. A later meeting has begun in one room.
+// listLostErasure lists a room's erasure as if its shard had since lost it, and returns its time.
+func (c *cluster) listLostErasure(room string, met func(at int64) []command.ErasedSession, idsTo *audit.Log) int64 {
+	n, at := c.nodes[0], time.Now().UnixMilli()+1
+	listed := command.ListedErasure{At: at, Room: eraser.HashOf(room).String(), Sessions: met(at)}
+	number := must(n.Router.ListErasures(c.ctx, &command.ListErasures{Erasures: []command.ListedErasure{listed}}))
+	if idsTo != nil {
+		check(c.t, idsTo.Keep(c.ctx, []audit.Entry{{Action: "erased", Cluster: n.Route.Cluster(), Erasure: number, From: at, Room: room, RoomHash: listed.Room}}))
+	}
+	c.eventually("the erasure's time has passed", func() bool { return time.Now().UnixMilli() > at })
+	return at
+}
+
+func annaAhead(id string, by time.Duration) report.Session {
+	s := annaIn(id)
+	s.JoinedAt = time.Now().Add(by).UnixMilli()
+	return s
+}
+
+// The list has three erasures that their rooms' shards have lost, and one that found nothing. A later meeting has begun
+// in one room, the backend has renewed a token in another, and the node's log has only the hash of the third.
 func TestANodeThatHasLostDataRepeatsTheListedErasures(t *testing.T) {
 	t.Parallel()
 	c := start(t, 1, node.Config{})
-	n := c.nodes[0]
 	log := c.newAuditLog()
-	for _, room := range []string{"erased", "reused", "refused"} {
-		ahead := annaIn("ahead")
-		ahead.JoinedAt = time.Now().Add(10 * time.Minute).UnixMilli()
+	for room, idsTo := range map[string]*audit.Log{"erased": log, "reused": log, "hashed": nil, "refused": nil} {
+		ahead := annaAhead("ahead", 10*time.Minute)
 		c.send(room, annaIn("a"), ahead)
-		at := time.Now().UnixMilli() + 1
-		listed := command.ListedErasure{At: at, Room: eraser.HashOf(room).String(), Sessions: []command.ErasedSession{tombstone.Describe(room, &ahead, at)}}
-		number := must(n.Router.ListErasures(c.ctx, &command.ListErasures{Erasures: []command.ListedErasure{listed}}))
-		if room != "refused" {
-			check(t, log.Keep(c.ctx, []audit.Entry{{Action: "erased", Cluster: n.Route.Cluster(), Erasure: number, From: at, Room: room, RoomHash: listed.Room}}))
+		at := c.listLostErasure(room, func(at int64) []command.ErasedSession {
+			if room == "refused" {
+				return nil
+			}
+			return []command.ErasedSession{tombstone.Describe(room, &ahead, at)}
+		}, idsTo)
+		switch room {
+		case "erased":
+			c.send(room, ahead)
+		case "reused":
+			c.send(room, report.Session{ID: "next", Participant: "u-next", Name: "Grace Next", JoinedAt: at + 1})
 		}
+	}
+	check(t, c.nodes[0].Eraser.Redo(c.ctx, c.auditLogs, true))
+	if !strings.Contains(c.text("refused"), "Kowalska") {
+		t.Error("an erasure that was refused has been made")
+	}
+	if text := c.text("hashed"); text != "" {
+		t.Errorf("the room that is known by its hash has %q", text)
+	}
+	if erased, reused := c.text("erased"), c.text("reused"); erased != "" || strings.Contains(reused, "Kowalska") || !strings.Contains(reused, "Grace") {
+		t.Errorf("the rooms have %q and %q", erased, reused)
+	}
+}
+
+// A large room's sessions are logged as one crowd, which has only the latest of their joined_at.
+func TestALostErasureOfALargeRoomTakesNobodyWhoWasRegisteredAheadForALaterMeeting(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, node.Config{})
+	log := c.newAuditLog()
+	for _, room := range []string{"erased", "reused"} {
+		soon, last := annaAhead("soon", 5*time.Minute), annaAhead("last", 10*time.Minute)
+		soon.Participant = "u-soon"
+		c.send(room, annaIn("a"), soon, last)
+		at := c.listLostErasure(room, func(at int64) []command.ErasedSession {
+			return tombstone.Crowd([]command.ErasedSession{tombstone.Describe(room, &soon, at), tombstone.Describe(room, &last, at)})
+		}, log)
 		if room == "reused" {
 			c.send(room, report.Session{ID: "next", Participant: "u-next", Name: "Grace Next", JoinedAt: at + 1})
 		}
 	}
-	check(t, n.Eraser.Redo(c.ctx, c.auditLogs, true))
-	if !strings.Contains(c.text("refused"), "Kowalska") {
-		t.Error("an erasure that was refused has been made")
-	}
+	check(t, c.nodes[0].Eraser.Redo(c.ctx, c.auditLogs, true))
 	if erased, reused := c.text("erased"), c.text("reused"); erased != "" || strings.Contains(reused, "Kowalska") || !strings.Contains(reused, "Grace") {
 		t.Errorf("the rooms have %q and %q", erased, reused)
 	}

@@ -14,9 +14,9 @@ type Standing struct {
 	// ErasedAt is when a room of this id was last erased, or 0.
 	ErasedAt int64
 	// Room has no lanes if there is no room. The rest is as in its head.
-	Room    command.Room
-	Erasing bool
-	Created int64
+	Room                command.Room
+	Erasing             bool
+	Created, Registered int64
 	// QuotedFrom is the date of the room's first note that may have the participant's name, or 0 if it has had none.
 	QuotedFrom int64
 	// Buried has the sessions of the participant that an erasure has met, in this room or an earlier one of the id.
