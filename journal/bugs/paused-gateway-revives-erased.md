@@ -11,3 +11,5 @@
 **Test.** `TestARegistrationWhoseCallerHungUpBringsNothingBack` forces the race, with a context that never ends. `TestAHandlerCanAskTheSocketWhetherItsCallerHasHungUp` covers the port, and `TestNothingFromBeforeAnErasureIsReadableAfterIt` the clocks.
 
 **Cost.** One system call for each registration. A proxy must close its connection when its client does, as nothing else tells of that.
+
+**What no fix can do.** A proxy that holds a request, and keeps its own connection open, delivers the same bytes at the same time as a backend that loads the room again. Refusing both would drop what the manual allows. `TestARegistrationThatAProxyDeliversAfterItsCallerHasGoneBringsNothingBack` is expected to fail.
