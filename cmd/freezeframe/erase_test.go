@@ -45,7 +45,7 @@ func TestAnErasureIsGivenUpInTheEnd(t *testing.T) {
 	})
 }
 
-// A node that misses its peers gives no time, and refuses the erasure. Both work once the peers are back.
+// A node that has started while its peers are down gives no time, and refuses the erasure. Both work once the peers are back.
 func TestARoomsErasureIsRepeatedThoughTheClusterGaveNoTimeAtFirst(t *testing.T) {
 	var tries atomic.Int32
 	var firstAt, since atomic.Int64
