@@ -26,7 +26,10 @@ func (d *Service) rivalsOf(ctx context.Context, t *ticketparse.Ticket, room stri
 	var asking sync.WaitGroup
 	for i := range t.Rivals {
 		asking.Go(func() {
-			if id := t.Rivals[i].Room; id != room && (!listed || alike(id, room) || !directory.Lacks(ctx, id)) {
+			id := t.Rivals[i].Room
+			// A copy that could be behind may not rule out an id that the writer may well mean as a room.
+			likely := t.Rivals[i].Rank == ticketparse.Named || alike(id, room)
+			if id != room && (!listed || likely || !directory.Lacks(ctx, id)) {
 				rivals[i] = &t.Rivals[i]
 			}
 		})
@@ -35,8 +38,7 @@ func (d *Service) rivalsOf(ctx context.Context, t *ticketparse.Ticket, room stri
 	return slices.DeleteFunc(rivals, func(r *ticketparse.Split) bool { return r == nil })
 }
 
-// alike reports whether two ids differ only in their digits, or have none. The writer may well mean such an id in place of
-// the other, so a copy that could be behind may not rule it out.
+// alike reports whether two ids differ only in their digits, or have none.
 func alike(a, b string) bool {
 	stem := func(id string) string { return strings.Join(strings.FieldsFunc(id, unicode.IsDigit), "") }
 	return strings.EqualFold(stem(a), stem(b)) || stem(a) == a && stem(b) == b
