@@ -14,6 +14,13 @@ I built the second, with a margin of 96 s for eight gateways. `TestHungGatewaysD
 
 Clients that try several gateways at once would need no such margin. I did not build that. It would do nothing for earlier clients or other people's, and a browser opens one WebSocket to a host at a time.
 
+## A newcomer at a gateway that has failed
+
+A session that has been registered and not yet heard may be waiting at a failed gateway, with no other to go to. Or its client may never come. Neither writes anything to a log. The first must not be late, and the second must not be delayed by a gateway that it is not on.
+
+If the gateway answers a knock and says that it has lost the nodes, it is known to turn clients away, and [such sessions are awaited](bugs/newcomer-at-cut-off-gateway.md) for up to a lapse. A gateway that is dead or does not answer gives no such sign, and here the quick answer is kept: `TestANewcomerWhoseOnlyGatewayDoesNotAnswerIsNotLate` is expected to fail.
+The same clock could stand for those too. But then every death of an edge would delay every room with a guest who does not turn up, against the contract. It would help only a client that knows no other gateway, when its own is away for longer than the allowance and the margin, and for under two minutes more.
+
 ## The only edge has gone
 
 If the last edge dies and nobody reports at a node, rooms that are owed reports wait for up to a day. The nodes could serve, so a final is due after five minutes. But clients that wait for an edge, and clients that have gone with it, send the nodes the same nothing.

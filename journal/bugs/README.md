@@ -123,6 +123,8 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [A cut-off edge kept a client whose allowance ran on](introduced-client-late.md).
 - [A refusal took a straggler's margin away](refusal-takes-margin.md).
 - [The allowance ran on for a stream that was refused for want of buffers](buffer-refusal-unnamed.md).
+- [A newcomer whose only gateway had lost the nodes was late](newcomer-at-cut-off-gateway.md).
+- [A hang that began while all nodes were down went unnoticed](hang-in-an-outage.md).
 
 ## Misread tickets and sheets
 

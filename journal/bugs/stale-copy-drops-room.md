@@ -14,4 +14,4 @@
 
 **What failed, or is left.** A new room is still overlooked in that state if its id has another form and nothing calls it a room, as in "See form12": `TestACopyThatMayBeBehindRulesOutNoIDOfAnotherForm` is expected to fail. The copy holds the same whether `form12` is no room or one that began after its last entry, and it cannot know that it is behind. `TestALostShardRefusesAMailOnlyIfItMentionsOneOfItsRooms` demands an answer in the first case.
 
-I counted what it would cost to trust no such copy on any word that looks like an id. Of the test data's 2,431 tickets that name a room, 354 could then be refused, in place of about 220. Most of those words are names such as Jean-Luc, people's ids and files.
+I counted what it would cost to trust no such copy on any word that looks like an id. Of the test data's 2,431 tickets that name a room, 354 could then be refused, against 218 that have a second id of the same form. Most of those words are names such as Jean-Luc, people's ids and files.

@@ -128,6 +128,8 @@ type model struct {
 	rescued int
 	// refusal is what an overloaded gateway says of itself.
 	refusal watermark.Condition
+	// homebound says that a newcomer stays with its first gateway though that is cut off, and that the nodes' knocks reach it.
+	homebound bool
 	wideParts
 }
 
@@ -211,10 +213,14 @@ func (m *model) tick(s *rigShard) {
 	// A leader hears within 2 s that the last way in has gone.
 	known := func(fault clock.Span) bool { return fault.Contains(m.now) && m.now-fault.From >= 2000 }
 	shut := known(m.closed) || known(m.deaf[s.id])
-	if doubts := (watermark.Doubts{Hushed: known(m.hushed) && !shut, Hung: m.hung()}); doubts != s.LogTime().Doubts() {
+	if doubts := (watermark.Doubts{Hushed: known(m.hushed) && !shut, Hung: m.hung(), CutOff: m.findsCutOff()}); doubts != s.LogTime().Doubts() {
 		s.do(command.KindDoubts, &doubts)
 	}
 	s.do(command.KindTick, &watermark.Tick{Now: m.now, Serving: !shut && !known(m.hushed)})
+}
+
+func (m *model) findsCutOff() bool {
+	return m.homebound && slices.ContainsFunc(m.gateways[:], func(g *modelGateway) bool { return g.fault == cutOff && m.now-g.since >= 5000 })
 }
 
 func (m *model) beat(g *modelGateway, s *rigShard) {
@@ -310,6 +316,9 @@ func (m *model) registerIfDue(c *modelClient) {
 // A client tries each that hangs only once.
 func (m *model) pick(c *modelClient) *modelGateway {
 	from := c.firstGateway
+	if g := m.gateways[from]; m.homebound && c.gateway == nil && g.fault == cutOff {
+		return g
+	}
 	if c.gateway != nil && !c.spared {
 		from = m.faults.IntN(modelGateways)
 	}
@@ -498,28 +507,32 @@ func TestVerdictsAreFinalInTimeHoweverManyGatewaysDie(t *testing.T) {
 	t.Logf("the longest wait was %d ms", longest)
 }
 
-// The second copy seals and restarts now and then, so its lanes are packed, dormant or not in memory.
+// runBesideACopy is run, with a second copy that seals and restarts now and then. So its lanes are packed, dormant or not in memory.
+func (m *model) runBesideACopy(t *testing.T, seed uint64) {
+	t.Helper()
+	shaky, dice := &rigShard{disk: vfs.NewMem()}, rand.New(rand.NewPCG(seed, 3))
+	m.open(shaky)
+	defer func() { must(0, shaky.Close()) }()
+	m.run(t, func(want marks) {
+		switch dice.IntN(60) {
+		case 0, 1:
+			shaky.WantSeal()
+		case 2:
+			m.restart(shaky)
+		}
+		for _, entry := range m.shards[0].log[len(shaky.log):] {
+			shaky.apply(entry)
+		}
+		if got := marksOf(shaky); got != want {
+			t.Fatalf("after %d ms, the copies have the watermarks\n%v and\n%v", m.now-m.opened, want, got)
+		}
+	})
+}
+
 func TestWatermarksAreAFunctionOfTheLog(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, modelAllowances, func(t *testing.T, seed uint64, allowance int64) {
-		m, dice := newModel(seed, allowance, death, stop, cutOff, overload, refusal, allDown, powerCut), rand.New(rand.NewPCG(seed, 3))
-		shaky := &rigShard{disk: vfs.NewMem()}
-		m.open(shaky)
-		defer func() { must(0, shaky.Close()) }()
-		m.run(t, func(want marks) {
-			switch dice.IntN(60) {
-			case 0, 1:
-				shaky.WantSeal()
-			case 2:
-				m.restart(shaky)
-			}
-			for _, entry := range m.shards[0].log[len(shaky.log):] {
-				shaky.apply(entry)
-			}
-			if got := marksOf(shaky); got != want {
-				t.Fatalf("after %d ms, the copies have the watermarks\n%v and\n%v", m.now-m.opened, want, got)
-			}
-		})
+		newModel(seed, allowance, death, stop, cutOff, overload, refusal, allDown, powerCut).runBesideACopy(t, seed)
 	})
 }
 

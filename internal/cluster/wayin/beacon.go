@@ -63,24 +63,25 @@ type Beacon struct {
 	Health func() Health
 	// Contact learns whether the nodes answer.
 	Contact *Contact
-	// Hangs, if set, reports whether another gateway's public port neither answers nor refuses before ctx ends.
-	Hangs func(ctx context.Context, url string) bool
+	// Knock, if set, tries another gateway's public port until ctx ends.
+	Knock func(ctx context.Context, at Other) Finding
 }
 
 // Run signals until ctx ends. Start it once the gateway takes reports, and end it when the gateway starts to send its clients away.
 func (b Beacon) Run(ctx context.Context) {
 	next := rand.IntN(1 << 20) //nolint:gosec // only spreads the gateways over the nodes
-	var knocking sync.WaitGroup
-	defer knocking.Wait()
+	var background sync.WaitGroup
+	defer background.Wait()
 	for round := 0; ctx.Err() == nil; round, next = round+1, next+fanout {
 		// All gateways signal on the second, so that a node wakes once for many of them.
 		tick := time.After(signalEvery - time.Duration(time.Now().UnixNano())%signalEvery)
 		nodes := b.Nodes()
 		if b.Watch != nil {
 			b.Watch.tend((len(nodes) + fanout - 1) / fanout)
+			background.Go(b.Watch.storePorts) // as a slow disk must delay no signal
 		}
-		if b.Watch != nil && b.Hangs != nil {
-			b.Watch.knock(ctx, &knocking, b.Hangs)
+		if b.Watch != nil && b.Knock != nil {
+			b.Watch.knock(ctx, &background, b.Knock)
 		}
 		// A few nodes that do not answer say little, so after such a round all are asked.
 		if len(nodes) > fanout && b.Contact.outvoted.Load() == 0 {

@@ -2,6 +2,7 @@ package wayin
 
 import (
 	"context"
+	"maps"
 	"sync"
 	"time"
 
@@ -9,7 +10,8 @@ import (
 )
 
 // A gateway that stops signalling may have died, and then refuses a client at once. But if its process hangs or its machine
-// has vanished, each client that tries it waits in vain. Only its port can show which, so the nodes knock there as a client would.
+// has vanished, each client that tries it waits in vain. Or it is well, but has lost the nodes, and holds up
+// clients that it cannot tell them of. Only its port can show which, so the nodes knock there as a client would.
 //
 // A node counts only what its own knocks have found. From the other nodes and from its disk it learns merely where to knock.
 // So a node that has just started finds a hang that began before it, and one that was cut off, to which every port
@@ -22,12 +24,32 @@ const (
 	hungAwaited = 10 * time.Minute
 )
 
+// Finding is what a knock at a gateway's public port meets.
+type Finding uint8
+
+// The findings.
+const (
+	Refuses Finding = iota
+	// Hangs is neither an answer nor a refusal in time.
+	Hangs
+	// CutOff is the gateway's own answer that it has lost most nodes, and Answers is any other.
+	CutOff
+	Answers
+)
+
 // port is a gateway's public port, as a node knows it.
 type port struct {
 	url string
 	// missed is when some node found that the signals had stopped. It is zero while they come.
 	heard, missed, knocked time.Time
-	hangs                  bool
+	found                  Finding
+	// recalled says that the node knows of it only from before its restart.
+	recalled bool
+}
+
+// knockIsDue is true each second at a port that answers, as its gateway may be about to find that it is cut off.
+func (p *port) knockIsDue(now time.Time) bool {
+	return p.found == Answers || now.Sub(p.knocked) >= knockEvery
 }
 
 // hang is what a node passes on about a port at which it has knocked in vain.
@@ -37,7 +59,7 @@ type hang struct {
 	Age int64 `cbor:"2,keyasint"`
 }
 
-// notePort runs under the watch's lock, as do hangs and suspect.
+// notePort runs under the watch's lock, as do hangs, suspect and dropRecalled.
 func (w *Watch) notePort(s *signal, now time.Time) {
 	if s.Leaves || s.URL == "" {
 		delete(w.ports, s.Gateway)
@@ -50,7 +72,7 @@ func (w *Watch) notePort(s *signal, now time.Time) {
 func (w *Watch) hangs(now time.Time) map[string]hang {
 	found := map[string]hang{}
 	for name, p := range w.ports {
-		if p.hangs {
+		if p.found == Hangs {
 			found[name] = hang{p.url, ageOf(p.missed, now)}
 		}
 	}
@@ -67,8 +89,38 @@ func (w *Watch) suspect(hangs map[string]hang, at time.Time) {
 	}
 }
 
+// recall has this node miss the gateways that it knew before its restart, as one may have hung while no node ran.
+func (w *Watch) recall(urls map[string]string) {
+	for name, url := range urls {
+		if w.ports[name] == nil {
+			w.ports[name] = &port{url: url, heard: w.started, recalled: true}
+		}
+	}
+}
+
+// dropRecalled leaves those to a node that started earlier. It may have heard their goodbyes, and will tell of any that hangs.
+func (w *Watch) dropRecalled() {
+	maps.DeleteFunc(w.ports, func(_ string, p *port) bool { return p.recalled })
+}
+
+// storePorts keeps for a restart where to knock.
+func (w *Watch) storePorts() {
+	if !w.hung.storing.TryLock() {
+		return
+	}
+	defer w.hung.storing.Unlock()
+	w.mu.Lock()
+	now, urls := time.Now(), map[string]string{}
+	for name, p := range w.ports {
+		urls[name] = p.url
+	}
+	hangs := w.hangs(now)
+	w.mu.Unlock()
+	w.hung.store(hangs, urls, now)
+}
+
 // knock tries the ports of the gateways that have fallen silent.
-func (w *Watch) knock(ctx context.Context, knocking *sync.WaitGroup, hangs func(ctx context.Context, url string) bool) {
+func (w *Watch) knock(ctx context.Context, knocking *sync.WaitGroup, try func(context.Context, Other) Finding) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := time.Now()
@@ -80,15 +132,15 @@ func (w *Watch) knock(ctx context.Context, knocking *sync.WaitGroup, hangs func(
 		case p.missed.IsZero():
 		case now.Sub(p.missed) > hungAwaited:
 			delete(w.ports, name)
-		case now.Sub(p.knocked) >= knockEvery:
+		case p.knockIsDue(now):
 			p.knocked = now
 			knocking.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, knockWithin)
 				defer cancel()
-				inVain := hangs(ctx, p.url)
+				found := try(ctx, Other{Gateway: name, URL: p.url})
 				w.mu.Lock()
 				defer w.mu.Unlock()
-				p.hangs = inVain
+				p.found = found
 			})
 		}
 	}
@@ -98,5 +150,9 @@ func (w *Watch) knock(ctx context.Context, knocking *sync.WaitGroup, hangs func(
 func (w *Watch) Doubts() watermark.Doubts {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return watermark.Doubts{Hushed: w.hushed() && w.gatewayServes(), Hung: min(len(w.hangs(time.Now())), watermark.MostHung)}
+	doubts := watermark.Doubts{Hushed: w.hushed() && w.gatewayServes(), Hung: min(len(w.hangs(time.Now())), watermark.MostHung)}
+	for _, p := range w.ports {
+		doubts.CutOff = doubts.CutOff || p.found == CutOff
+	}
+	return doubts
 }

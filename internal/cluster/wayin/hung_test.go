@@ -11,13 +11,21 @@ import (
 	"example.com/freezeframe/internal/lane/watermark"
 )
 
-// hangs is a knock at a gateway's port. Only those that are frozen do not answer or refuse at once.
-func (c *cluster) hangs(ctx context.Context, url string) bool {
-	_, frozen := c.frozen.Load(url)
-	if frozen {
+// knock tries a gateway's port. Only those that are frozen do not answer or refuse at once.
+func (c *cluster) knock(ctx context.Context, url string) wayin.Finding {
+	if _, frozen := c.frozen.Load(url); frozen {
 		<-ctx.Done()
+		return wayin.Hangs
 	}
-	return frozen
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch p := c.processes[url]; {
+	case p == nil:
+		return wayin.Refuses
+	case p.CutOff():
+		return wayin.CutOff
+	}
+	return wayin.Answers
 }
 
 func (c *cluster) freeze(name string) {
@@ -125,6 +133,51 @@ func TestANodeThatWasCutOffConvincesNoOtherThatTheGatewaysHang(t *testing.T) {
 	})
 }
 
+func TestEveryNodeLearnsThatAGatewayHasLostThem(t *testing.T) {
+	for nodes, notice := range map[int]time.Duration{3: 5 * time.Second, 12: 8 * time.Second} {
+		inCluster(t, nodes, func(c *cluster) {
+			c.startEdge("a", busy)
+			c.wantDoubts(watermark.Doubts{}, 10*time.Second, "with no fault")
+			c.stranded.Store("a", true)
+			c.wantDoubts(watermark.Doubts{CutOff: true}, notice, "in the cut")
+			c.stranded.Delete("a")
+			c.wantDoubts(watermark.Doubts{}, notice, "after the cut")
+		})
+	}
+}
+
+func TestAHangThatBeginsWhileAllNodesAreDownIsNoticed(t *testing.T) {
+	inCluster(t, 3, func(c *cluster) {
+		c.startEdge("a", busy)
+		c.startEdge("b", busy)
+		c.wantDoubts(watermark.Doubts{}, 10*time.Second, "with no fault")
+		c.kill(c.nodes...)
+		c.freeze("a")
+		time.Sleep(time.Hour)
+		for _, node := range c.nodes {
+			c.start(node, idle, wayin.NewWatch(filepath.Join(c.dir, node)))
+			time.Sleep(time.Second)
+		}
+		c.wantDoubts(watermark.Doubts{Hung: 1}, 5*time.Second, "after the outage")
+		c.wantDoubts(watermark.Doubts{}, 11*time.Minute, "long after it")
+	})
+}
+
+func TestANodeThatSleptThroughAGoodbyeTakesItForNoHang(t *testing.T) {
+	inCluster(t, 3, func(c *cluster) {
+		c.startEdge("a", busy)
+		c.wantDoubts(watermark.Doubts{}, 10*time.Second, "with no fault")
+		c.kill("node0")
+		c.freeze("a") // as its address vanishes with it
+		wayin.Beacon{Gateway: "a", Caller: c, Nodes: func() []string { return c.nodes }}.Leave(c.Context())
+		time.Sleep(5 * time.Second)
+		c.start("node0", idle, wayin.NewWatch(filepath.Join(c.dir, "node0")))
+		for range 10 {
+			c.wantDoubts(watermark.Doubts{}, time.Second, "after the restart")
+		}
+	})
+}
+
 // network is the cluster as one process reaches it.
 type network struct {
 	*cluster
@@ -142,6 +195,10 @@ func (n network) drops(ctx context.Context, to string) bool {
 }
 
 func (n network) Call(ctx context.Context, node, method string, body []byte) ([]byte, error) {
+	if _, stranded := n.stranded.Load(n.from); stranded {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	dropped := n.drops(ctx, node)
 	if dropped {
 		return nil, ctx.Err()
@@ -150,10 +207,13 @@ func (n network) Call(ctx context.Context, node, method string, body []byte) ([]
 	return n.cluster.Call(ctx, node, method, body)
 }
 
-func (n network) hangs(ctx context.Context, url string) bool {
-	inVain := n.drops(ctx, url) || n.cluster.hangs(ctx, url)
-	n.record(url, inVain)
-	return inVain
+func (n network) knock(ctx context.Context, at wayin.Other) wayin.Finding {
+	found, dropped := wayin.Hangs, n.drops(ctx, at.URL)
+	if !dropped {
+		found = n.cluster.knock(ctx, at.URL)
+	}
+	n.record(at.URL, found)
+	return found
 }
 
 func (c *cluster) record(to string, what any) {

@@ -60,6 +60,8 @@ type answer struct {
 	Others *[]Other `cbor:"2,keyasint,omitempty"`
 	// Hangs has the gateways at which the node knocks in vain, by their names.
 	Hangs map[string]hang `cbor:"3,keyasint,omitempty"`
+	// Uptime is for how many ms the node has run.
+	Uptime int64 `cbor:"4,keyasint,omitempty"`
 }
 
 // Watch is what one node knows of the ways in.
@@ -85,10 +87,11 @@ type other struct {
 }
 
 // NewWatch starts a watch. It keeps in the file at path whether clients come through edges,
-// so that after a restart of everything no allowance runs before one is back. A file beside it has the gateways that hang.
+// so that after a restart of everything no allowance runs before one is back. A file beside it has where to knock for gateways that hang.
 func NewWatch(path string) *Watch {
 	w := &Watch{memo: memo{path: path}, hung: hungFile{path: path + ".hung"}, started: time.Now(), rounds: 1, others: map[string]other{}, ports: map[string]*port{}}
 	w.suspect(w.hung.load())
+	w.recall(w.hung.URLs)
 	if w.memo.load() {
 		w.AwaitEdges()
 	}
@@ -130,7 +133,7 @@ func (w *Watch) Handle(_ context.Context, body []byte) ([]byte, error) {
 	var a answer
 	switch {
 	case !s.Edge:
-		a.Ages, a.Hangs = w.ages(now), w.hangs(now)
+		a.Ages, a.Hangs, a.Uptime = w.ages(now), w.hangs(now), now.Sub(w.started).Milliseconds()
 	case s.AskOthers && now.Sub(w.started) >= w.othersMemory():
 		a.Others = new(w.othersThan(s.Gateway))
 	}
@@ -154,6 +157,9 @@ func ageOf(at, now time.Time) int64 { return now.Sub(at).Milliseconds() + 1 }
 func (w *Watch) learn(a *answer, sent time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if time.Duration(a.Uptime)*time.Millisecond > time.Since(w.started) {
+		w.dropRecalled()
+	}
 	w.suspect(a.Hangs, sent)
 	for e := range events {
 		age, known := a.Ages[e]
@@ -199,10 +205,7 @@ func (w *Watch) tend(rounds int) {
 			delete(w.others, name)
 		}
 	}
-	now := time.Now()
-	hangs := w.hangs(now)
 	w.mu.Unlock()
-	w.hung.store(hangs, now)
 	w.memo.store(w.NeedsEdges())
 }
 

@@ -35,6 +35,8 @@ type cluster struct {
 	deaf string
 	// frozen has the gateways whose ports neither answer nor refuse.
 	frozen sync.Map
+	// stranded has the edges that reach no node, though their ports can be reached.
+	stranded sync.Map
 	// alone is the name of a process that is cut off from all others, both ways.
 	alone atomic.Value
 	// inputs has, as its keys, every signal and the outcome of every knock while recording, with their times.
@@ -93,7 +95,7 @@ func (c *cluster) start(name string, health wayin.Health, watch *wayin.Watch) *p
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.processes[name] = p
-	beacon := wayin.Beacon{Gateway: name, URL: name, Hangs: network{c, name}.hangs, Watch: watch, Caller: network{c, name}, Contact: &p.Contact, Nodes: func() []string { return c.nodes }, Health: func() wayin.Health {
+	beacon := wayin.Beacon{Gateway: name, URL: name, Knock: network{c, name}.knock, Watch: watch, Caller: network{c, name}, Contact: &p.Contact, Nodes: func() []string { return c.nodes }, Health: func() wayin.Health {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		return p.health

@@ -35,8 +35,9 @@
 // gateway that never delivered for it. That looks exactly like a crashed client, so every silent session gets a
 // margin in which to try another gateway (margin.go).
 //
-// The leader also tells its shard of signs that prove nothing: streams that have all fallen silent, and gateways that
-// hang. The first stops the clocks and the second widens the margin, but both count against the Lapse (doubts.go).
+// The leader also tells its shard of signs that prove nothing (doubts.go). Streams that have all fallen silent stop the
+// clocks. Gateways that hang widen the margin. A gateway that has lost the nodes stops the clock of the sessions that no
+// gateway has spoken for yet (unplaced.go). All three count against the Lapse.
 //
 // # Why the promises hold
 //

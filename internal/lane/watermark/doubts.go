@@ -3,12 +3,14 @@ package watermark
 import "slices"
 
 // Doubts is what a shard's leader knows of faults that may be holding up clients unseen. Such a client looks exactly
-// like one that has crashed, so a doubt makes the wait for every silent session longer, but never by more than the Lapse.
+// like one that has crashed, so a doubt makes the wait for silent sessions longer, but never by more than the Lapse.
 type Doubts struct {
 	// Hushed says that no gateway hears any client, though many streams are open. The way in may be cut, or they may all have gone.
 	Hushed bool `cbor:"1,keyasint,omitempty"`
 	// Hung is how many gateways neither answer a client nor refuse it. See margin.go.
 	Hung int `cbor:"2,keyasint,omitempty"`
+	// CutOff says that some gateway answers clients, but has lost the nodes. See unplaced.go.
+	CutOff bool `cbor:"3,keyasint,omitempty"`
 }
 
 // standsInDoubt notes why the shard's own clock stands at a tick, and reports whether a hush is the only reason.

@@ -3,7 +3,6 @@ package watermark
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -110,11 +109,27 @@ func (k *Timekeeper) ownClock() *gatewayClock {
 
 func (d *delays) clockOf(gateway Gateway) *gatewayClock { return cmp.Or(d.gateways[gateway], d.own) }
 
+// clockApart returns the clock with which a gateway begins a tick. That is nil while it shows the same as the shard's.
+func (k *Timekeeper) clockApart(c *gatewayClock, serves bool) *gatewayClock {
+	if c != nil && c.Serving.Comeback == 0 && slices.Equal(c.Serving.Served, k.Served) {
+		c = nil // it last stood over an allowance ago
+	}
+	if c == nil && !serves {
+		return k.ownClock()
+	}
+	return c
+}
+
+func (c *gatewayClock) clone() *gatewayClock {
+	if c == nil {
+		return nil
+	}
+	return &gatewayClock{c.Serving.clone(), c.Lapsing.clone()}
+}
+
 func (g *gateway) clone() *gateway {
 	c := *g
-	if g.Clock != nil {
-		c.Clock = &gatewayClock{g.Clock.Serving.clone(), g.Clock.Lapsing.clone()}
-	}
+	c.Clock = g.Clock.clone()
 	return &c
 }
 
@@ -166,7 +181,7 @@ func (k *Timekeeper) AwaitsClientsOf(id uint64) bool {
 func (k *Timekeeper) Hear(id uint64) Gateway {
 	g := k.Gateways[id]
 	if g == nil {
-		if id == 0 || len(k.Gateways) == math.MaxUint16 {
+		if id == 0 || len(k.Gateways) >= int(unplaced)-1 {
 			return 0
 		}
 		g = k.add(id)
@@ -202,7 +217,7 @@ func (k *Timekeeper) add(id uint64) *gateway {
 				return true
 			}
 		}
-		return number == 0
+		return number == 0 || number == unplaced
 	}
 	for k.LastGateway++; taken(k.LastGateway); {
 		k.LastGateway++
@@ -239,16 +254,12 @@ func (k *Timekeeper) runGateways(during clock.Span, t Tick, ownRuns bool) {
 	if k.Lapsing != nil && k.conditions()[Refusing] == 0 && !t.OwnerDown {
 		k.Lapsing.serve(during, longest, &k.Lapsing.Overdue)
 	}
+	k.runUnplaced(during, longest, ownRuns)
 	var gone []uint64
 	for id, g := range k.Gateways {
-		if c := g.Clock; c != nil && c.Serving.Comeback == 0 && slices.Equal(c.Serving.Served, k.Served) {
-			g.Clock = nil // it last stood over an allowance ago
-		}
 		condition := k.conditionOf(id, g)
 		serves := condition == Serving || condition == Leaving
-		if g.Clock == nil && !serves {
-			g.Clock = k.ownClock()
-		}
+		g.Clock = k.clockApart(g.Clock, serves)
 		if !k.matters(id, g) {
 			gone = append(gone, id)
 		}

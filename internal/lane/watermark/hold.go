@@ -22,8 +22,11 @@ type Hold struct {
 }
 
 // clock returns the gateway by whose clock the session goes, or 0 for the shard's own. That is its gateway until it has been silent there for the allowance,
-// or has stopped trying at one that is overloaded.
+// or has stopped trying at one that is overloaded. One that has no gateway yet goes by the clock of the unplaced in the same way.
 func (h Hold) clock(logTime LogTime) Gateway {
+	if h.Gateway == 0 && max(h.Registered, h.Heard) > logTime.OverdueAt(unplaced) {
+		return unplaced
+	}
 	if h.Heard >= max(logTime.OverdueAt(h.Gateway), logTime.unheard) {
 		return h.Gateway
 	}

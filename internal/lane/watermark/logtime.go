@@ -114,6 +114,8 @@ type Timekeeper struct {
 	// Gateways has those that deliver to the shard, by their ids. LastGateway is the number that was given out last.
 	Gateways    map[uint64]*gateway `cbor:",omitempty"`
 	LastGateway Gateway             `cbor:",omitempty"`
+	// Unplaced is the clock of the sessions that no gateway has spoken for, and is nil while it shows the same as the shard's.
+	Unplaced *gatewayClock `cbor:",omitempty"`
 	// advice is what OthersServe has said since the last tick.
 	advice *bool
 }
@@ -125,6 +127,7 @@ func (k *Timekeeper) Clone() Timekeeper {
 	for id, g := range c.Gateways {
 		c.Gateways[id] = g.clone()
 	}
+	c.Unplaced = k.Unplaced.clone()
 	if k.Lapsing != nil {
 		c.Lapsing = new(k.Lapsing.clone())
 	}
@@ -233,15 +236,21 @@ func (k *Timekeeper) publish() {
 		}
 		return t.delays
 	}
+	behind := func(number Gateway, c *gatewayClock) {
+		d, overdue := delayed(), c.overdue()
+		d.gateways[number], d.slowest = c.clone(), min(d.slowest, overdue)
+		d.margins[number] = k.marginOf(c.spentSince(overdue))
+	}
+	if k.Unplaced != nil {
+		behind(unplaced, k.Unplaced)
+	}
 	for id, g := range k.Gateways {
 		t.noteStand(id, g, k.conditionOf(id, g))
 		// Overdue times do not show that a clock has stood until it has run for a whole allowance, as it has not in a new shard or after a raise.
 		if g.Clock == nil || k.replaysEarlier() && g.Clock.overdue() >= t.Overdue {
 			continue
 		}
-		d, overdue := delayed(), g.Clock.overdue()
-		d.gateways[g.Number], d.slowest = g.clone().Clock, min(d.slowest, overdue)
-		d.margins[g.Number] = k.marginOf(g.Clock.spentSince(overdue))
+		behind(g.Number, g.Clock)
 	}
 	for room, waits := range k.Rooms {
 		d, horizon := delayed(), max(waits.Bound(t.Horizon()), min(t.Horizon(), t.Now-LongestJoining))

@@ -115,11 +115,19 @@ func askReady(ctx context.Context, base string) (mark string, status int) {
 	return answer.Header.Get(cutOffHeader), answer.StatusCode
 }
 
-// hangs reports whether a gateway keeps a client waiting until the deadline of ctx.
-func hangs(ctx context.Context, base string) bool {
-	_, status := askReady(ctx, base)
+// knock finds out what a client would meet at a gateway, by the deadline of ctx.
+func knock(ctx context.Context, at wayin.Other) wayin.Finding {
+	mark, status := askReady(ctx, at.URL)
 	deadline, _ := ctx.Deadline()
-	return status == 0 && !time.Now().Before(deadline)
+	switch {
+	case mark == markOf(at.Gateway):
+		return wayin.CutOff
+	case status != 0:
+		return wayin.Answers
+	case time.Now().Before(deadline):
+		return wayin.Refuses
+	}
+	return wayin.Hangs
 }
 
 // privateURL is where other edges may find a public port: if that listens on all addresses, at the one that leads to the nodes.

@@ -37,6 +37,14 @@ func otherGateway(t *testing.T, name string, state rune) wayin.Other {
 	return wayin.Other{Gateway: name, URL: server.URL}
 }
 
+func TestAKnockFindsAGatewayCutOffOnlyOnItsOwnWord(t *testing.T) {
+	for state, want := range map[rune]wayin.Finding{'c': wayin.CutOff, 'm': wayin.CutOff, 'r': wayin.Answers, 's': wayin.Answers, 'a': wayin.Answers} {
+		if got := knock(t.Context(), otherGateway(t, "edge", state)); got != want {
+			t.Errorf("in state %c it finds %d, want %d", state, got, want)
+		}
+	}
+}
+
 func TestACutIsSharedIfMostGatewaysAreCutOffAndNoneIsReady(t *testing.T) {
 	for states, want := range map[string]bool{
 		"": true, "c": true, "mm": true, "ccx": true, "cs": true,

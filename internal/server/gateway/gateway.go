@@ -197,7 +197,7 @@ func (f *gateway) serve(ctx context.Context, socket net.Listener, member *node.N
 	open, leave := context.WithCancel(context.WithoutCancel(ctx))
 	defer leave()
 	beacon := wayin.Beacon{
-		Gateway: name, URL: url, Watch: member.Watch, Caller: member.Peers, Contact: &state.contact, Nodes: nodes, Hangs: hangs,
+		Gateway: name, URL: url, Watch: member.Watch, Caller: member.Peers, Contact: &state.contact, Nodes: nodes, Knock: knock,
 		Health: func() wayin.Health {
 			inUse, overloaded := batcher.Load()
 			// An edge of the cluster that a restore has replaced is no way in, also while no client tries it.

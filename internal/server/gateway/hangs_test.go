@@ -5,6 +5,8 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	"example.com/freezeframe/internal/cluster/wayin"
 )
 
 func TestAPortHangsOnlyIfItNeitherAnswersNorRefuses(t *testing.T) {
@@ -12,16 +14,16 @@ func TestAPortHangsOnlyIfItNeitherAnswersNorRefuses(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	knock := func(within time.Duration) bool {
+	find := func(within time.Duration) wayin.Finding {
 		ctx, cancel := context.WithTimeout(t.Context(), within)
 		defer cancel()
-		return hangs(ctx, "http://"+port.Addr().String())
+		return knock(ctx, wayin.Other{Gateway: "a", URL: "http://" + port.Addr().String()})
 	}
-	if !knock(50 * time.Millisecond) {
+	if find(50*time.Millisecond) != wayin.Hangs {
 		t.Error("a port that accepts nobody does not hang")
 	}
 	_ = port.Close()
-	if knock(time.Minute) {
-		t.Error("a closed port hangs")
+	if find(time.Minute) != wayin.Refuses {
+		t.Error("a closed port does not refuse")
 	}
 }
