@@ -33,7 +33,8 @@ type Page =
   | { page: "home"; tz?: string | undefined }
   | ({ page: "ask"; q: string; tz: string; participant?: string | undefined } & Ticket)
   // With `moved`, the agent has gone on from the ticket to another episode or person.
-  | ({ page: "verdict"; tz: string; moved?: string | undefined } & Ticket & Question)
+  // With `early`, the ticket was read while its verdict was provisional, so another reading may yet be the better one.
+  | ({ page: "verdict"; tz: string; moved?: string | undefined; early?: string | undefined } & Ticket & Question)
   | { page: "issued"; room: string; id: string; tz: string }
   | ({ page: "room"; room: string; tz: string } & Partial<Span>)
   | ({ page: "summary"; summary: string; tz: string } & Partial<Span>)
@@ -46,7 +47,7 @@ export const parseTime = (text = "") => (/^[1-9]\d{0,13}$/.test(text) ? Number(t
 
 export function parseRoute(fragment: string): Route {
   const fields = Object.fromEntries(new URLSearchParams(fragment.slice(1)));
-  const { q, tz = "UTC", room, relay, participant, culprit, id, moved, box, summary, incident } = fields;
+  const { q, tz = "UTC", room, relay, participant, culprit, id, moved, early, box, summary, incident } = fields;
   const [from = NaN, to = NaN, at] = [fields.from, fields.to, fields.at].map(parseTime);
   const ticket = { ...(q && { q }), ...(at && { at }) };
   const zones = { ...(box && { box }), tz };
@@ -63,6 +64,7 @@ export function parseRoute(fragment: string): Route {
       to,
       ...(culprit && { culprit }),
       ...(moved && { moved }),
+      ...(early && { early }),
     };
   if (q) return { page: "ask", ...ticket, q, ...zones, participant };
   if (room) return { page: "room", room, ...zones, ...span };

@@ -185,12 +185,14 @@ test("a live room's newest second lacks the reports of those who have fallen sil
   await shows(agent.row("Everyone"), "100% missing");
 });
 
-test("a mail about just now gets its provisional verdict, and is read again if that ends with no episode", async (t) => {
+test("a mail about just now gets its provisional verdict, and even after a reload is read again if that has no episode", async (t) => {
   const now = Math.floor((Date.now() - at(0)) / 1000);
   const pavel: Member = { name: "Pavel Novak", outage: [20, 28], withheld: [560, 620] };
   await play({ id: "4402", people: [host, pavel, ...crowd(3)], opensAt: now - 620, seconds: 620, unfinished: true });
   const agent = await signedIn(t);
   await agent.ask("Hello,\nmy video froze just now in room 4402.\nThanks, Pavel Novak");
+  await shows(agent.region("Verdict"), /Provisional/, "Pavel Novak");
+  await agent.page.reload();
   await shows(agent.region("Verdict"), /Provisional/, "Pavel Novak");
 
   // The verdict would take minutes to become final, so the answers of that time are made up.

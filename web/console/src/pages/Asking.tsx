@@ -23,7 +23,11 @@ export function Asking({ route, go }: { route: AskRoute; go: Go }) {
   useEffect(() => {
     if (data) {
       const box = data.reading.tz === tz ? undefined : tz;
-      go({ page: "verdict", q, at, box, tz: data.reading.tz, ...questionOf(data) }, { replace: true, seed: data });
+      const early = data.status === "provisional" ? "1" : undefined;
+      go(
+        { page: "verdict", q, at, box, tz: data.reading.tz, ...questionOf(data), early },
+        { replace: true, seed: data },
+      );
     }
     if (room) go({ page: "room", room, tz }, { replace: true });
   }, [data, room, go, q, at, tz]);

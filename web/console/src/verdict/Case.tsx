@@ -33,15 +33,14 @@ export function Pending() {
 }
 
 export function LiveCase({ route, seed, go }: { route: Route & { page: "verdict" }; seed?: Verdict; go: Go }) {
-  const { room, participant, from, to, culprit, tz, q, at, box, moved } = route;
+  const { room, participant, from, to, culprit, tz, q, at, box, moved, early } = route;
   const question = { participant, from, to, culprit };
   const load = useLoad<Verdict>(roomURL(room, "verdict", question), {
     seed,
     refreshMs: (verdict) => (verdict.status === "provisional" ? provisionalRefreshMs : undefined),
   });
   // A ticket's other readings are tried only once its likeliest is sure to have no episode, so its text is then asked again.
-  const endedEmpty =
-    seed?.status === "provisional" && load.data?.status !== "provisional" && load.data?.side === "none";
+  const endedEmpty = early && load.data?.status !== "provisional" && load.data?.side === "none";
   const again = useLoad<Verdict>(endedEmpty && q ? "v1/verdict" : undefined, {
     body: JSON.stringify({ q, tz: box ?? tz, at, participant }),
   });
