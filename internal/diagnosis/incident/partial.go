@@ -65,7 +65,7 @@ func Partials(c Case, votes *relayvote.Table) (all []Partial) {
 			}
 		}
 		slices.SortStableFunc(rooms, func(a, b int) int { return hit[b] - hit[a] })
-		p := Partial{Part: relayPart(c, run.Span(), turnout.Result)}
+		p := Partial{Part: relayPart(c, run.Span(), votes.Headcount(run, failsInPart))}
 		for _, r := range rooms[:min(len(rooms), juryRooms)] {
 			p.Jury = append(p.Jury, votes.Rooms[r].Room)
 		}

@@ -32,7 +32,7 @@ func RelayParts(c Case, votes *relayvote.Table) (parts Parts) {
 			continue
 		}
 		if t := votes.Turnout(failure, failsWholly); t.RoomsHit*failure.Len() >= leastRoomSeconds {
-			parts = append(parts, relayPart(c, span, t.Result))
+			parts = append(parts, relayPart(c, span, votes.Headcount(failure, failsWholly)))
 		}
 	}
 	return parts.within(c)

@@ -3,6 +3,8 @@ package relayvote
 import (
 	"cmp"
 	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/stat"
 )
 
 const (
@@ -183,6 +185,16 @@ type Turnout struct {
 
 // Turnout sums up those of some seconds that count. A room's sessions are taken from its worst second, or if it was fine its fullest.
 func (t *Table) Turnout(seconds Seconds, counts func(Result) bool) Turnout {
+	return t.turnout(seconds, counts, slices.Max)
+}
+
+// Headcount is a Turnout whose sessions can be called people. Counts are of reports, and an uneven timer puts two of a
+// session's in one second now and then, so each room's are taken from its median second.
+func (t *Table) Headcount(seconds Seconds, counts func(Result) bool) Result {
+	return t.turnout(seconds, counts, stat.Median).Result
+}
+
+func (t *Table) turnout(seconds Seconds, counts func(Result) bool, pick func([]int64) int64) Turnout {
 	out := Turnout{Voted: make([]Vote, len(t.Rooms))}
 	var chosen []int
 	for in := seconds.Intersect(t.Seconds); in.Len() > 0; in.First++ {
@@ -190,27 +202,26 @@ func (t *Table) Turnout(seconds Seconds, counts func(Result) bool) Turnout {
 			chosen = append(chosen, i)
 		}
 	}
+	var fine, hit, victims []int64
 	for r, room := range t.Rooms {
-		var times, sessions [WasHit + 1]int
-		hit := 0
+		fine, hit, victims = fine[:0], hit[:0], victims[:0]
 		for _, i := range chosen {
-			vote, c := t.Votes[r][i], room.Counts[i]
-			times[vote]++
-			sessions[vote] = max(sessions[vote], c.Total())
-			if vote == WasHit {
-				hit = max(hit, affected(c, vote))
+			switch c := room.Counts[i]; t.Votes[r][i] {
+			case WasHit:
+				hit, victims = append(hit, int64(c.Total())), append(victims, int64(affected(c, WasHit)))
+			case WasFine:
+				fine = append(fine, int64(c.Total()))
+			case Abstains:
 			}
 		}
 		switch {
-		case times[WasHit] > 0 && times[WasHit] >= times[WasFine]:
+		case len(hit) > 0 && len(hit) >= len(fine):
 			out.Voted[r] = WasHit
-			out.RoomsHit, out.Affected = out.RoomsHit+1, out.Affected+hit
-		case times[WasFine] > 0:
+			out.Add(Result{Rooms: 1, RoomsHit: 1, Compared: int(pick(hit)), Affected: int(pick(victims))})
+		case len(fine) > 0:
 			out.Voted[r] = WasFine
-		default:
-			continue
+			out.Add(Result{Rooms: 1, Compared: int(pick(fine))})
 		}
-		out.Rooms, out.Compared = out.Rooms+1, out.Compared+sessions[out.Voted[r]]
 	}
 	return out
 }

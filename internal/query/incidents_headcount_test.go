@@ -1,0 +1,51 @@
+package query_test
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"example.com/freezeframe/internal/diagnosis/incident"
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/knownbug"
+	"example.com/freezeframe/internal/query/offline"
+	"example.com/freezeframe/report"
+)
+
+func TestARelaysIncidentCountsPeopleWhoseTimersAreUneven(t *testing.T) {
+	expectHeadcount(t, 1000, 300)
+}
+
+// The votes of two who report twice a second are those of four.
+func TestARelaysIncidentCountsPeopleWhoReportTwiceASecond(t *testing.T) {
+	if knownbug.Expect(t, "are 40 viewers") {
+		return
+	}
+	expectHeadcount(t, 500, 0)
+}
+
+// expectHeadcount has a relay fail 20 calls of two, whose timers fire every so many ms, and up to so many late.
+func expectHeadcount(t *testing.T, everyMs, lateMs int64) {
+	const calls, lasts = 20, 90_000
+	rooms, dice := offline.New(offline.Options{}), rand.New(rand.NewPCG(1, 1))
+	for n := range 2 * calls {
+		room := fmt.Sprint(n / 2)
+		s := report.Session{ID: fmt.Sprint("s-", n), Participant: person(n), JoinedAt: start + dice.Int64N(1000)}
+		orPanic(0, rooms.AddSession(room, &s))
+		for seq, last := int64(0), s.JoinedAt; seq < lasts/everyMs; seq++ {
+			end := s.JoinedAt + (seq+1)*everyMs + dice.Int64N(lateMs+1)
+			sent := report.Sent{Track: "mic", Kind: report.Audio, Packets: report.N((end - last) / 20), Lost: report.N(0)}
+			orPanic(0, rooms.AddReport(room, s.ID, &report.Report{
+				Seq: seq, T: end, Dur: report.N(end - last), Relay: "r", Clock: []report.Exchange{{Sent: end - 20, Server: end - 10, Received: end}},
+				Sent: []report.Sent{sent}, Received: []report.Received{receivedOf(n^1, sent, at(30) < end && end < at(60))},
+			}))
+			last = end
+		}
+	}
+	all := orPanic(rooms.Incidents(t.Context(), &incident.Filter{Span: clock.Always, Limit: math.MaxInt}))
+	if len(all) != 1 || all[0].Side != verdict.Relay || all[0].Affected != 2*calls || all[0].Compared != 2*calls {
+		t.Errorf("there are %d viewers, and the incidents are %+v", 2*calls, all)
+	}
+}
