@@ -406,6 +406,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [The loss of two disks undid an erasure, also for later restores](vouch-undoes-erasure.md).
 - [After a vouch, an erasure that was logged only by its hashes was not repeated](vouch-skips-hashed-erasure.md).
 - [After a vouch, a large room's erasure took early registrations for a later meeting](vouch-spares-large-room.md).
+- [A `left_at` after a restore stores a name that an earlier release erased](old-erasure-has-no-sessions.md).
 
 ## Erasure and expiry
 
@@ -474,6 +475,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [`status` missed an archive that hung](status-misses-hung-archive.md).
 - [`init --as trial` said that the cluster "still runs on , so"](trial-names-no-node.md).
 - [`--as replacement` went on refusing the old tokens](replacement-keeps-refusing.md).
+- [A second rehearsal took the running cluster's tokens](second-rehearsal-takes-tokens.md).
 
 ## Exports and recordings
 

@@ -54,9 +54,11 @@ type promise struct {
 // Backup is what a cluster is restored from.
 type Backup struct {
 	placement.Source
-	// Origin is that of the backup's cluster, and Members are its last nodes, if those are known. It may have had FormerMembers before.
-	Origin                 uint64
-	Members, FormerMembers []string
+	// Origin is that of the backup's cluster, and Members are its last nodes, if those are known.
+	Origin  uint64
+	Members []string
+	// OtherNodes have had that cluster before, or a later restore of it. They may show that one runs, but not that it has stopped.
+	OtherNodes []string
 	// TokenOrigin is as in that cluster's placement.Lineage, and LaterTokenOrigin as in that of the last one to have replaced it.
 	TokenOrigin, LaterTokenOrigin uint64
 	// As is the operator's word on what the restore is for, if they have given it.

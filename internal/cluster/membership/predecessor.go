@@ -68,7 +68,7 @@ func (h *Host) findPredecessor(ctx context.Context, backup *Backup, founders []p
 func (h *Host) seekLine(ctx context.Context, backup *Backup) (seen placement.Sightings, left []string) {
 	seen = placement.Sightings{}
 	var asked []string
-	for next := slices.Concat(backup.Members, backup.FormerMembers); len(next) > 0; {
+	for next := slices.Concat(backup.Members, backup.OtherNodes); len(next) > 0; {
 		answers, _ := h.greetAll(ctx, next)
 		asked, next = append(asked, next...), nil
 		for _, a := range answers {

@@ -105,7 +105,7 @@ func TestTheLogsSayWhereTheClusterRanLast(t *testing.T) {
 	c.setNodes("b")
 	c.start("b")
 	c.catchUp("b")
-	if nodes, _, err := LoggedCluster(must(c.read(from, "b")).Encode()); err != nil || !slices.Equal(nodes, of("b")) {
-		t.Errorf("a restore is told of the nodes %q", nodes)
+	if owed, err := DecodeOwed(must(c.read(from, "b")).Encode()); err != nil || !slices.Equal(owed.Nodes, of("b")) {
+		t.Errorf("a restore is told of the nodes %q", owed.Nodes)
 	}
 }

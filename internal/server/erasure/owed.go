@@ -22,21 +22,14 @@ type Owed struct {
 	// UndoneBefore is set for a backup from before release 4.0.0. An erasure before that time may have been undone by an
 	// earlier restore, after which that cluster served, and so may have taken a later meeting into the erased room.
 	UndoneBefore int64
-	// Nodes are the last members that the logs name. The backup may name earlier ones, or none.
+	// Nodes are the last members of the last cluster to have served. The backup may name earlier ones, or none.
 	Nodes []string `cbor:",omitempty"`
+	// NodesBeside are those of the younger clusters that have run beside that one.
+	NodesBeside []string `cbor:",omitempty"`
 	// TokenOrigin is that of the last cluster to have served, which may be younger than the backup.
 	TokenOrigin uint64 `cbor:",omitempty"`
 	// Doubt, if set, says why the erasures may be repeated only on the operator's word.
 	Doubt error `cbor:"-"`
-}
-
-// LoggedCluster returns the Nodes and the TokenOrigin of an encoded Owed, which may be empty.
-func LoggedCluster(encoded []byte) (nodes []string, tokenOrigin uint64, _ error) {
-	if len(encoded) == 0 {
-		return nil, 0, nil
-	}
-	owed, err := decodeOwed(encoded)
-	return owed.Nodes, owed.TokenOrigin, err
 }
 
 // ReadLogs finds what a backup is owed in audit logs, and in the files that they were rotated into.
@@ -70,13 +63,15 @@ func ReadLogs(logs []string, from *backup.Manifest) (*Owed, error) {
 	line := lineOf(slices.Concat(marks, numbered), from)
 	since, owed := from.LacksErasuresFrom(), new(Owed)
 	for i, c := range line.ends(from) {
-		if err := checkWhole(ofCluster(marks, c.id), ofCluster(numbered, c.id), from); err != nil {
+		own := ofCluster(marks, c.id)
+		if err := checkWhole(own, ofCluster(numbered, c.id), from); err != nil {
 			return nil, c.explain(err, from)
 		}
 		if i == 0 { // a younger one has run beside it, as a rehearsal does
-			owed.TokenOrigin = ofCluster(marks, c.id)[0].TokenOrigin
+			owed.Nodes, owed.TokenOrigin = latestNodes(own), own[0].TokenOrigin
+		} else {
+			owed.NodesBeside = append(owed.NodesBeside, latestNodes(own)...)
 		}
-		owed.Nodes = append(owed.Nodes, latestNodes(ofCluster(marks, c.id))...)
 	}
 	// The time finds those of a cluster that was restored from an earlier backup, and so has used the same numbers again.
 	reused := reusedNumbers(numbered)

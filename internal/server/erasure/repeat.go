@@ -41,7 +41,11 @@ func (o *Owed) Encode() []byte {
 	return packed.Bytes()
 }
 
-func decodeOwed(encoded []byte) (owed Owed, _ error) {
+// DecodeOwed undoes Encode.
+func DecodeOwed(encoded []byte) (owed Owed, _ error) {
+	if len(encoded) == 0 {
+		return owed, nil
+	}
 	r, err := gzip.NewReader(bytes.NewReader(encoded))
 	if err != nil {
 		return owed, err
@@ -56,7 +60,7 @@ func (e *Eraser) Repeat(ctx context.Context, encoded []byte) error {
 	if len(encoded) == 0 {
 		return nil
 	}
-	owed, err := decodeOwed(encoded)
+	owed, err := DecodeOwed(encoded)
 	if err != nil {
 		return fmt.Errorf("the erasures to repeat are damaged: %w", err)
 	}

@@ -7,8 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"example.com/freezeframe/internal/cluster/shard/eraser"
 	"example.com/freezeframe/internal/lib/caller"
 	"example.com/freezeframe/internal/lib/knownbug"
+	"example.com/freezeframe/internal/server/erasure"
 	"example.com/freezeframe/internal/server/node"
 	"example.com/freezeframe/report"
 )
@@ -62,4 +64,20 @@ func TestALeftAtAfterARestoreStoresNoSessionOfALargeErasedRoom(t *testing.T) {
 	if text := c.text("large"); strings.Contains(text, ahead.Participant) {
 		t.Errorf("the erased session is stored again: %s", text)
 	}
+}
+
+// Such a release logged no sessions with an erasure, so this is the same twin. See journal/bugs/old-erasure-has-no-sessions.md.
+func TestALeftAtAfterARestoreStoresNoNameThatAnEarlierReleaseErased(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expect(t, "Anna Kowalska") {
+		return
+	}
+	c := start(t, 1, node.Config{})
+	c.send("weekly", firstToJoin)
+	ahead := annaAhead("ahead", 10*time.Minute) // which the backup lacks
+	hashes := eraser.Hashes{Room: eraser.HashOf("weekly"), Participant: eraser.HashOf(ahead.Participant)}
+	c.repeat(erasure.Erasure{At: time.Now().UnixMilli(), Hashes: hashes, Room: "weekly", Participant: ahead.Participant})
+	ahead.LeftAt = ahead.JoinedAt + 1000
+	c.send("weekly", ahead)
+	c.expectWithout("weekly", ahead.Name)
 }

@@ -65,17 +65,18 @@ func describeBackup(file io.ReaderAt, size int64, erasures []byte) (*membership.
 	if err != nil {
 		return nil, err
 	}
-	logged, tokenOrigin, err := erasure.LoggedCluster(erasures)
+	owed, err := erasure.DecodeOwed(erasures)
 	if err != nil {
 		return nil, fmt.Errorf("its erasures are damaged: %w", err)
 	}
-	if len(logged) == 0 {
-		logged = from.Members
+	members := owed.Nodes
+	if len(members) == 0 {
+		members = from.Members
 	}
 	refers, err := from.RefersToArchive()
 	return &membership.Backup{
-		Source: placement.Source(from.Source()), Origin: from.Origin, TokenOrigin: from.TokenOrigin, LaterTokenOrigin: tokenOrigin,
-		Members: slices.Compact(slices.Sorted(slices.Values(logged))), FormerMembers: from.Members,
+		Source: placement.Source(from.Source()), Origin: from.Origin, TokenOrigin: from.TokenOrigin, LaterTokenOrigin: owed.TokenOrigin,
+		Members: slices.Sorted(slices.Values(members)), OtherNodes: slices.Concat(from.Members, owed.NodesBeside),
 		Shards: from.Shards, FoundingShards: from.FoundingShards, Snapshot: from.Snapshot,
 		Needs: membership.Needs{Archive: refers, Edges: from.Edges}, Erasures: erasures,
 	}, err

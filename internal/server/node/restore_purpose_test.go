@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"os"
 	"slices"
 	"strings"
 	"syscall"
@@ -73,6 +74,24 @@ func TestASecondRestoreOfABackupTakesTheTokensOfAFirstThatWasUnsure(t *testing.T
 			t.Errorf("a second restore as %q takes the first one's tokens: %v, and the old cluster's: %v", as, second.takesTokensOf(first), second.takesTokensOf(old))
 		}
 		second.down()
+	}
+}
+
+// The first rehearsal's nodes have stopped, which says nothing of the cluster that ran on beside it.
+func TestASecondRehearsalWithTheFirstOnesLogsRefusesTheClustersTokens(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, node.Config{})
+	running, _ := c.nodes[0].Route.Map()
+	backup := c.backupFile()
+	first := restore(t, backup, nil, 1, c.outOfReach())
+	first.eventually("the first rehearsal has logged a mark", func() bool {
+		return strings.Contains(string(must(os.ReadFile(first.auditLogs[0]))), "erasures_logged")
+	})
+	first.down()
+	c.eraseAndLog("unknown", "") // which shows that it ran on
+	second := restore(t, backup, must(owedTo(backup, c.auditLogs[0], first.auditLogs[0])), 1, c.outOfReach())
+	if second.takesTokensOf(running) {
+		t.Error("the second rehearsal takes the running cluster's tokens")
 	}
 }
 
