@@ -48,6 +48,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [A cohort's fault was missed, or went on in a relay's](cohorts-missed-or-prolonged.md).
 - [A room settled what only other rooms could tell](crowd-settled-too-much.md).
 - [Faults that met in one room blamed the wrong party](one-stream-settled-a-doubt.md).
+- [A provider whose fault ended 3 s apart on two relays convicted one of them](provider-staggered.md).
 - [A cohort had no incident beside two others, and its senders were not told](cohort-lost-its-witnesses.md).
 - [A relay that failed all its rooms was inconclusive](failed-relay-doubted.md).
 - [A cohort's members got inconclusive, and the grader called that right](members-left-inconclusive.md).

@@ -247,6 +247,7 @@ func compareTotals(q Question, reads Seconds, totals []Tally) Control {
 	if corrected := echo.corrects(control, &own); corrected != Widespread || q.Gathering.Empty() {
 		control = corrected
 	}
+	control = own.heedStagger(control, others)
 	if control == Echoed && own.failed() {
 		return Engulfed
 	}

@@ -60,7 +60,15 @@ func TestControls(t *testing.T) {
 		"and most rooms elsewhere, but for longer":               {[]fleet{{1, 12, 12, 10, 30, 40}, {3, 12, 9, 10, 30, 50}}, Confined},
 		"a relay fails outright well into a provider's fault":    {[]fleet{{1, 12, 12, 10, 30, 40}, {2, 12, 12, 4, 20, 50}}, Confined},
 		"ten relays of three hundred lose their site":            {[]fleet{{10, 12, 12, 10, 30, 40}, {40, 12, 1, 10, 30, 40}, {relays: 250, rooms: 12}}, Confined},
-		"there is no other relay":                                {[]fleet{some}, Uncontrolled},
+		"a provider ends 3 s sooner on the only other relay":     {[]fleet{{1, 12, 12, 8, 30, 40}, {1, 12, 8, 2, 30, 37}}, Echoed},
+		"or 8 s later":               {[]fleet{{1, 12, 12, 8, 30, 40}, {1, 12, 8, 2, 30, 48}}, Echoed},
+		"or begins 3 s sooner there": {[]fleet{{1, 12, 12, 8, 30, 40}, {1, 12, 8, 2, 27, 40}}, Echoed},
+		"it ends 3 s sooner on one relay, and misses another":  {[]fleet{{1, 12, 12, 8, 30, 40}, {1, 12, 8, 2, 30, 37}, well}, Echoed},
+		"it begins 3 s later on one, and misses another":       {[]fleet{some, {1, 12, 12, 4, 33, 40}, well}, Echoed},
+		"it takes whole rooms on one, and begins later on two": {[]fleet{{1, 12, 11, 9, 30, 40}, {2, 12, 12, 3, 33, 40}}, Echoed},
+		"the only two relays fail some, one after the other":   {[]fleet{some, {1, 12, 12, 4, 20, 40}}, Echoed},
+		"two relays fail most together, and spill over":        {[]fleet{{1, 12, 12, 8, 30, 40}, {1, 12, 12, 6, 30, 40}, {1, 12, 4, 10, 30, 40}}, Echoed},
+		"there is no other relay":                              {[]fleet{some}, Uncontrolled},
 	} {
 		question, reads := Question{Relay: "r0", Episode: clock.Span{From: 30_000, To: 40_000}}, Seconds{Next: 45}
 		pieces := piecesOf(c.fleets)

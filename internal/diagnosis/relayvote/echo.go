@@ -21,6 +21,8 @@ const (
 	ownSingledPercent = 16
 	// With under smallFleetRooms on the other relays, chance decides how much of a provider shows there.
 	smallFleetRooms = 16
+	// A relay singled somebody out if that was someUnits, which is one person in a room of six, and somePercent of its people.
+	someUnits, somePercent = 3, 2
 )
 
 // echo is the other relays, with only that of their trouble which kept step with the accused one's.
@@ -34,8 +36,8 @@ type echo struct {
 	peak int64
 	// controls counts the relays that have enough rooms, and endedApart those whose heavy trouble ended well before or after the accused one's.
 	controls, endedApart int
-	// unsingled counts the controls on which the echo singled nobody out.
-	unsingled int
+	// unsingled counts the controls on which the echo singled nobody out, and singling those on which it singled somebody out.
+	unsingled, singling int
 	// oneSpared says that one of the controls had no heavy trouble at any time.
 	oneSpared bool
 }
@@ -60,6 +62,9 @@ func echoOf(own *course, others []course) (e echo) {
 		}
 		if o.isControl() && o.singled() <= 0 {
 			e.unsingled++
+		}
+		if o.isControl() && o.singled() >= someUnits && o.singledPercent() >= somePercent {
+			e.singling++
 		}
 		e.all.add(o)
 		each, e.peak = append(each, o), max(e.peak, o.peak)
@@ -105,8 +110,12 @@ func (e *echo) isEverywhere(own *course) bool {
 		return false // Brief pauses show in some of a room's reports and not in others, so their spill seems to single people out.
 	case e.unsingled > 1 && e.butWorst.singledPercent() < 2*leastSingledPercent && e.butWorst.risePercent() <= heavyPercent:
 		return false // It is faint, and misses several relays.
+	case e.controls > 1 && wholeShare*e.butMostSingled.singled() < e.butMostSingled.rise() && 3*e.butMostSingled.risePercent() < 2*own.risePercent():
+		return false // Beyond one other relay it is lighter, and takes only whole rooms, as what spills over from two relays does.
 	case !e.all.hasRooms(2*leastControlRooms) || 2*e.all.rise() < own.rise():
 		return false
+	case own.peak < outrightPercent && e.all.rise() >= own.rise() && e.singling >= max(2, min(e.controls, widespreadRelays)):
+		return true // More were hit elsewhere than here, and people were singled out on all the other relays, or on three.
 	}
 	return singledOut(&e.butWorst) && singledOut(&e.butMostSingled) && e.all.singled() >= chanceUnits || e.butWorst.risePercent() > heavyPercent && singledOut(&e.all) && e.butWorst.hasRooms(leastPooledRooms)
 }

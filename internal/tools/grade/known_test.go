@@ -111,6 +111,25 @@ func TestAProviderThatSinglesPeopleOutOnOneRelayIsNotTakenForIt(t *testing.T) {
 	holdRightOrInconclusive(t, kindsOf(t, "provider-fills-relay")[0].Build(771201, scenario.Options{}), &Plan{FinalOnly: true})
 }
 
+// It has most of that relay's people and so many hosts that it takes all but one of its rooms whole. No other relay is spared.
+func TestAProviderThatNearlyEmptiesARelayIsNotTakenForIt(t *testing.T) {
+	holdRightOrInconclusive(t, oneRoomOf(t, "provider-fills-relay", 6100116, 0, scenario.Options{NoTags: true}), &Plan{FinalOnly: true})
+}
+
+func TestTwoRelaysThatSpillOverToAThirdAreNotTakenForAProvider(t *testing.T) {
+	holdOneRoom(t, "two-relays-hit-some", 6100102, 2)
+}
+
+func TestAProviderThatSinglesOutAFewOnEachOtherRelayGetsItsVictims(t *testing.T) {
+	var sheet Sheet
+	if err := sheet.room(t.Context(), oneRoomOf(t, "provider-fills-relay", 6100054, 12, scenario.Options{NoTags: true}), &Plan{FinalOnly: true}); err != nil {
+		t.Fatal(err)
+	}
+	if right := sheet.Total().Right; right.Count < right.Of || right.Of == 0 {
+		t.Errorf("%d of %d verdicts are right", right.Count, right.Of)
+	}
+}
+
 // The relay has three other rooms, and fails somebody in one of them. journal/echo.md says what was tried.
 func TestARelayWithFewRoomsThatFailsAFewIsNotTakenForTheirDownlinks(t *testing.T) {
 	if !knownbug.Expect(t, "peers-spared") {
