@@ -69,6 +69,6 @@ The first three were found by reading, before any test failed.
 - If all three copies of a shard are gone, settled votes that the owner does not hold get 503. So do they if the last copy lacks the shard's last late report on that owner's relays.
 - The first ticket on a relay and a time still costs a question to every node. Open seconds are gathered at most every 3 s for each relay and 16 s that tickets ask about, so a node's share of that depends on the relays in question and not on the number of nodes.
   Tickets that are spread thinly over many relays and times gain little. That was not measured on 100 nodes.
-- While shard 0 is down, no late report is acknowledged, as each changes the totals. Its client's later reports wait behind it, and may become late themselves.
+- While shard 0 is down, no late report is acknowledged, as each changes the totals. Its client's later reports wait behind it, and [their allowance stands](bugs/late-behind-a-lost-owner.md).
 - While an erasure is broken off between two lanes of a room, a control takes the erased lanes and the others for two rooms. Only the stored final then shows a change.
 - Final incidents read all shards, since the monitor may hear of a late report before its owner does.

@@ -21,6 +21,8 @@ A session that has been registered and not yet heard may be waiting at a failed 
 If the gateway answers a knock and says that it has lost the nodes, it is known to turn clients away, and [such sessions are awaited](bugs/newcomer-at-cut-off-gateway.md) for up to a lapse. A gateway that is dead or does not answer gives no such sign, and here the quick answer is kept: `TestANewcomerWhoseOnlyGatewayDoesNotAnswerIsNotLate` is expected to fail.
 The same clock could stand for those too. But then every death of an edge would delay every room with a guest who does not turn up, against the contract. It would help only a client that knows no other gateway, when its own is away for longer than the allowance and the margin, and for under two minutes more.
 
+A cut of under 90 s should also close no connection. But a straggler that connects as the cut begins is unknown to its shard, and the edge cannot tell whether the nodes' knocks will reach it. So it [is sent elsewhere](bugs/short-cut-closes-newcomers.md) once its allowance is nearly spent, and `TestAShortCutKeepsAStragglerThatConnectsAsItBegins` is expected to fail.
+
 ## The only edge has gone
 
 If the last edge dies and nobody reports at a node, rooms that are owed reports wait for up to a day. The nodes could serve, so a final is due after five minutes. But clients that wait for an edge, and clients that have gone with it, send the nodes the same nothing.
@@ -41,6 +43,8 @@ A final that reads other rooms needs every shard's votes, and gets 503 if they a
 The other shards' logs are the same however the lost one voted: `TestTheShardsThatAreLeftCannotTellHowALostShardVoted`. Unlike the rest of this page, that follows from where votes are stored, and is no proof for every design.
 
 I had the owner gather the votes before anybody asked. `TestAnOwnerGivesSettledVotesThoughAnotherShardHasNoUsableCopy` then passes, but the gap is back after one notice of a late report, which voids what the owner holds. Its memory also holds only some ten minutes of the votes. A real cure is to store every vote on a second shard, which [was weighed before](owners-of-votes.md), and has not been built.
+
+A late report gets 503 while the owner of its votes is down, though its own shard is well: `TestALateReportIsAcknowledgedWhileItsOwnerIsDown` is expected to fail. An owner that is dead looks like one beyond a cut, which goes on giving finals. Those [omitted acknowledged reports](bugs/welcome-before-notice.md) when a Welcome confirmed them without the owner.
 
 One common case is gone: a copy that is only seconds behind now gives [a provisional verdict](bugs/provisional-refused.md) on those seconds.
 

@@ -11,6 +11,7 @@ import (
 	"example.com/freezeframe/internal/ingest/ingesttest"
 	"example.com/freezeframe/internal/lane/notice"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/knownbug"
 )
 
 var straggler = command.Address{Shard: 1, Lane: ingesttest.LateLane, Slot: 3, Check: 99}
@@ -44,6 +45,18 @@ func TestAWelcomeConfirmsNoLateReportBeforeItsOwnerKnows(t *testing.T) {
 		ownersBack.Store(true)
 		if count := confirmed(); count != 40 {
 			r.Errorf("%d of 40 reports are confirmed once the owner knows", count)
+		}
+	})
+}
+
+// The report's own shard is well. But the owner could come back on the other side of a cut, and give finals that omit it.
+func TestALateReportIsAcknowledgedWhileItsOwnerIsDown(t *testing.T) {
+	if knownbug.Expect(t, "the report is refused") {
+		return
+	}
+	runWithoutOwners(t, func(r rig, _ *atomic.Bool) {
+		if err := r.save(straggler, reports("a", 0, 1)); err != nil {
+			r.Errorf("the report is refused: %v", err)
 		}
 	})
 }

@@ -20,4 +20,6 @@ A margin that is always long enough [is worse](../right-before-quick.md#a-stragg
 
 **Tests.** `TestAStragglerThatMeetsTwoHungGatewaysIsNotLate`, `TestAStragglerWithAShortAllowanceThatMeetsAHungGatewayIsNotLate` and `TestHungGatewaysAddOnlyWhatAClientCanLoseAtThem` in `internal/cluster/shard`, and `TestEveryNodeLearnsHowManyGatewaysHang` in `internal/cluster/wayin`. The first two had only a silent client, which nothing could tell from one that is simply late. They now have the hung gateways too.
 
+**Cost.** While gateways hang, a crashed client holds its room for 12 s more for each, whatever the allowance.
+
 **Limits.** The margin allows for one try at each of up to eight gateways, for ten minutes from their last signal. A load balancer that keeps sending a client to the same hung gateway can still use it up.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/report"
 	"example.com/freezeframe/wire"
 )
@@ -41,5 +42,20 @@ func TestAShortCutKeepsAStragglerThatHadOnlyConnected(t *testing.T) {
 		r.shards.Before(func(context.Context, uint32) error { return errors.New("no route") })
 		straggler.send(rows(stalled()))
 		straggler.wantRefusal(apierr.Unavailable, wire.Retry)
+	})
+}
+
+// Its shard has not heard that it is here, so to keep it could make it late.
+func TestAShortCutKeepsAStragglerThatConnectsAsItBegins(t *testing.T) {
+	if knownbug.Expect(t, "it is sent elsewhere") {
+		return
+	}
+	everyWay(t, cutOffEdge, defaults, func(r *rig) {
+		r.shards.Before(func(context.Context, uint32) error { return errors.New("no route") })
+		straggler := r.join("1")
+		straggler.send(rows(stalled()))
+		if straggler.want(wire.Refusal).Action == wire.Elsewhere {
+			r.Error("it is sent elsewhere")
+		}
 	})
 }
