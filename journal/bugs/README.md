@@ -447,6 +447,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [An earlier release's erasure still dropped a stay of the next meeting](old-erasure-voids-batched-stay.md).
 - [An unfinished upload kept an erased room](upload-keeps-erased.md).
 - [`erase room` gave up at once when the cluster was partly away](erase-room-without-a-time.md).
+- [After a vouch, an erased room stayed in the archive](vouch-leaves-erased-in-archive.md).
 
 ## Backups and the archive
 

@@ -51,6 +51,10 @@ func (n *Node) tendArchive(ctx context.Context, host *membership.Host) {
 	archive.Predecessor, archive.Shards = m.Lineage.RestoredFrom.Cluster, uint32(len(m.Shards))
 	archive.BackedUp, archive.Origin, archive.SameLine = m.Lineage.RestoredFrom.Taken, m.Lineage.Inherited, placement.SameLine
 	archive.CallRoll(func(shard uint32) (uint32, []uint32) { return copiesOf(host, address, shard) })
+	archive.Committed = func(ctx context.Context, shard uint32) (uint64, error) {
+		_, index, err := host.Barrier(ctx, shard)
+		return index, err
+	}
 	workers := make(chan struct{}, archiveWorkers)
 	for sleep.For(ctx, archive.RoundEvery()) {
 		for id := range uint32(host.Route().Shards()) {

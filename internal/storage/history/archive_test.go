@@ -44,6 +44,8 @@ type shelf struct {
 	now, quarter int64
 	predecessor  uint64
 	shards       uint32
+	// committed, if set, is the replica that has all that the group has committed.
+	committed *replica
 }
 
 func newShelf(t *testing.T) *shelf {
@@ -140,6 +142,12 @@ func (r *replica) open() {
 	opt.Archive.CallRoll(r.copies)
 	opt.Archive.Origin, opt.Archive.SameLine = r.shelf.predecessor, func(a, b uint64) bool { return a == b }
 	opt.Archive.Shards = r.shelf.shards
+	opt.Archive.Committed = func(context.Context, uint32) (uint64, error) {
+		if r.shelf.committed == nil {
+			return 0, errDown
+		}
+		return r.shelf.committed.Index(), nil
+	}
 	opt.Archive.Location, opt.Archive.Predecessor, opt.Shard = r.shelf.dir, r.shelf.predecessor, r.shard
 	var err error
 	r.Store, err = history.Open(dir, opt)

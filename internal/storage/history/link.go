@@ -9,6 +9,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"example.com/freezeframe/internal/storage/objectstore"
 )
 
@@ -32,14 +34,20 @@ func (r *reading) isOf(p pack) bool {
 }
 
 // readPack reads all of a pack, with keep as in packReader.extents. It fails only if the archive does not answer, or with errAhead.
-func (s *Store) readPack(ctx context.Context, cluster, id uint64, keep func(found) error) (r reading, err error) {
+// A pack that the catalog has is never ahead, though it may be of commits that a vouch has given up.
+func (s *Store) readPack(ctx context.Context, cluster, id uint64, keep func(found) error) (reading, error) {
+	return s.readPackUpTo(ctx, cluster, id, s.packs.Load().byID[id].lastCommit, keep)
+}
+
+// readPackUpTo does not take a pack for ahead whose latest commit is one that the caller allows.
+func (s *Store) readPackUpTo(ctx context.Context, cluster, id, allowed uint64, keep func(found) error) (r reading, err error) {
 	key := s.packKey(cluster, id)
 	info, body, err := s.archive.objects.Get(ctx, key)
 	if err == nil {
 		defer body.Close()
 		in := newPackReader(body, id, info.Size)
 		r.lastCommit, err = in.head()
-		if err == nil && r.lastCommit > s.Index() {
+		if err == nil && r.lastCommit > s.Index() && r.lastCommit != allowed {
 			return r, errAhead
 		} else if err == nil {
 			r.extents, err = in.extents(keep)
@@ -103,10 +111,13 @@ func (s *Store) link(cluster, id uint64, r *reading, now int64) error {
 		for _, f := range r.extents {
 			p.due = max(p.due, f.ends.To)
 			copies, same := s.match(&f, own, 0)
+			gone, err := s.wasDropped(&f, dropped[f.lane])
 			switch {
+			case err != nil:
+				return err
 			case f.blank:
 				continue
-			case dropped[f.lane].index > f.blocks[0].Index:
+			case gone:
 				f.state = dropped[f.lane].stateOf(&f.extent)
 			case f.sound && same:
 				f.state = mirrored
@@ -124,6 +135,22 @@ func (s *Store) link(cluster, id uint64, r *reading, now int64) error {
 		s.moveMark()
 		return nil
 	})
+}
+
+// wasDropped reports whether an extent went with the drop of its lane, which is zero if there was none.
+//
+// A lane may go on after a drop, and this copy then has its later blocks. If it has none, a later extent is of commits
+// that a vouch has given up, whose indexes say nothing of what came first.
+func (s *Store) wasDropped(f *found, d droppedLane) (bool, error) {
+	if d.index == 0 || d.index > f.blocks[0].Index {
+		return d.index != 0, nil
+	}
+	var local bool
+	remote, err := s.walkLane(f.lane, func(it *pebble.Iterator) error {
+		local = it.First()
+		return it.Error()
+	})
+	return !local && len(remote) == 0, err
 }
 
 // copiesOf looks up the blocks of some extents among those in segments.
