@@ -24,7 +24,7 @@ and the later runs put the kill last.
 Of a live heap of 13 GB, 8 were unsealed reports: a shard may hold twice its usual bytes, and as much again in a seal. That bound does not follow the machine's memory, so the same overload would not fit in 16 GiB.
 
 **Tickets after a pause in an overload.** In both of those runs, from about 10 s after one node had been paused for 10 s, half of all tickets got 503 until the end: "no copy of shard 11 answered in time".
-The standard mix recovered from the same pause within 30 s. I have not found the cause. A copy that never catches up, on a node with no core to spare, is the first thing to look at.
+The standard mix recovered from the same pause within 30 s. I did not find the cause then. It was very likely [a wait for a seal](no-wait-in-apply.md#the-large-runs-fault).
 
 **Twelve nodes tip over.** On crowded hosts they kept up with 6 million until the storm of 20,000 tickets a minute began, and then saved 4.9 million a second. Once viewers owe reports, each ticket counts their debts, which was 7% of a node.
 With 5,000 tickets a minute the same machines kept up.

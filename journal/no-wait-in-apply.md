@@ -25,3 +25,15 @@ Each copy has an equal share of a third of the node's memory. One pool for all w
 Three nodes on half a core each were offered 200,000 reports a second of the wide mix, on two shards, and one was paused for 10 s.
 Before, up to all tickets were missed in the worst 10 s. Afterwards, in one run, none of 3,334 was refused and 1% were missed in the worst 10 s.
 The nodes saved 98,000 reports a second. In one stretch of 10 s they saved none while their seals caught up, and tickets took 60 ms at the median.
+[The leader's pacing](bugs/seals-grow-in-a-flood.md) later ended those stretches.
+
+## The large runs' fault
+
+[In the large runs](large-runs.md#what-they-found), three overloaded nodes refused half of all tickets from soon after a pause until the end. The same small run as above was made on both releases, to see whether this was its cause.
+
+| | tickets refused, of 3,334 | missed in the worst 10 s | in the last 80 s |
+| --- | --- | --- | --- |
+| 3.1.0 | 993 | 89% | Two fifths of the cheapest tickets were refused. That began 30 s after the pause, when goroutine dumps first showed all three copies waiting for a seal |
+| 4.0.0 | 1 | 1% | No copy waited |
+
+So the symptom, its delay and its persistence repeat on 3.1.0, and are gone. Most refusals were 429 here and 503 there, in an earlier release. The large run itself was not repeated.
