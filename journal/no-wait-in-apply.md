@@ -33,7 +33,7 @@ The nodes saved 98,000 reports a second. In one stretch of 10 s they saved none 
 
 | | tickets refused, of 3,334 | missed in the worst 10 s | in the last 80 s |
 | --- | --- | --- | --- |
-| 3.1.0 | 993 | 89% | Two fifths of the cheapest tickets were refused. That began 30 s after the pause, when goroutine dumps first showed all three copies waiting for a seal |
+| 3.1.0 | 993 | 89% | 47% of the cheapest tickets were refused. That began 30 s after the pause, when goroutine dumps first showed all three copies waiting for a seal |
 | 4.0.0 | 1 | 1% | No copy waited |
 
 So the symptom, its delay and its persistence repeat on 3.1.0, and are gone. Most refusals were 429 here and 503 there, in an earlier release. The large run itself was not repeated.
