@@ -10,4 +10,6 @@
 
 **Test.** `TestAnExportMayBreakOffOnlyWhileANameOfItsRoomIsErased`.
 
-**Cost.** An export that breaks off for another reason within such an erasure, which lasts about 0.1 s, goes unnoticed.
+**Cost.** An export that breaks off for another reason within such an erasure goes unnoticed. That lasts from its first attempt until one succeeds or gets 404, which is about 0.1 s unless a fault delays it. At first a 404 did not end it, as an independent check of the change found.
+
+**The same seed again.** No export was counted. But beside other work, at a load of over 100, 25 calls after `slow-disks` and 2 tickets during `one-way` were refused or late. Those checks need idle cores.

@@ -21,6 +21,9 @@ func (r *room) noteErasure(e *record.Event) {
 	for _, s := range r.sessions {
 		if s.Participant == e.Question.Participant {
 			s.nameErasure.note(e)
+			if s.nameErasureOver == 0 && (e.OK() || e.Status == http.StatusNotFound) {
+				s.nameErasureOver = e.End
+			}
 		}
 	}
 }
@@ -40,7 +43,8 @@ func (r *room) nameErasure(e *record.Event) delivery {
 // nameErasedDuring reports whether the erasure of any name in the room ran beside a call.
 func (r *room) nameErasedDuring(e *record.Event) bool {
 	for _, s := range r.sessions {
-		if s.nameErasure.mayShow(e) && !s.nameErasure.mustShow(e) {
+		over := s.nameErasure.mustShow(e) || s.nameErasureOver != 0 && s.nameErasureOver < e.Start
+		if s.nameErasure.mayShow(e) && !over {
 			return true
 		}
 	}

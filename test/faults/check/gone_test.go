@@ -3,6 +3,7 @@ package check
 import (
 	"testing"
 
+	"example.com/freezeframe/report"
 	"example.com/freezeframe/test/faults/record"
 )
 
@@ -41,16 +42,23 @@ func TestAnExportMayBreakOffOnlyWhileANameOfItsRoomIsErased(t *testing.T) {
 		call record.Event
 		gone bool
 	}{
-		"before":             {record.Event{Kind: record.Export, Room: "erased", Start: 10, End: 99, Error: broken}, false},
-		"during":             {record.Event{Kind: record.Export, Room: "erased", Start: 90, End: 150, Error: broken}, true},
-		"after":              {record.Event{Kind: record.Export, Room: "erased", Start: 201, End: 210, Error: broken}, false},
-		"of another room":    {record.Event{Kind: record.Export, Room: "other", Start: 90, End: 150, Error: broken}, false},
-		"with another error": {record.Event{Kind: record.Export, Room: "erased", Start: 90, End: 150, Error: "context deadline exceeded"}, false},
-		"a ticket":           {record.Event{Kind: record.Ticket, Room: "erased", Start: 90, End: 150, Error: broken}, false},
+		"before":                     {record.Event{Kind: record.Export, Room: "erased", Start: 10, End: 99, Error: broken}, false},
+		"during":                     {record.Event{Kind: record.Export, Room: "erased", Start: 90, End: 150, Error: broken}, true},
+		"after":                      {record.Event{Kind: record.Export, Room: "erased", Start: 201, End: 210, Error: broken}, false},
+		"after a 404":                {record.Event{Kind: record.Export, Room: "unknown", Start: 201, End: 210, Error: broken}, false},
+		"before the repeat of a 503": {record.Event{Kind: record.Export, Room: "in doubt", Start: 201, End: 210, Error: broken}, true},
+		"of another room":            {record.Event{Kind: record.Export, Room: "other", Start: 90, End: 150, Error: broken}, false},
+		"with another error":         {record.Event{Kind: record.Export, Room: "erased", Start: 90, End: 150, Error: "context deadline exceeded"}, false},
+		"a ticket":                   {record.Event{Kind: record.Ticket, Room: "erased", Start: 90, End: 150, Error: broken}, false},
 	} {
 		h := &history{rooms: map[string]*room{}}
-		for id, erasure := range map[string]delivery{"erased": {100, 200}, "other": undelivered()} {
-			h.rooms[roomKey(&record.Event{Room: id})] = &room{erasure: undelivered(), sessions: map[string]*session{"s-0": {nameErasure: erasure}}}
+		for id, status := range map[string]int{"erased": 200, "unknown": 404, "in doubt": 503, "other": 0} {
+			erase := &record.Event{Kind: record.Erase, Room: id, Start: 100, End: 200, Status: status, Question: record.Question{Participant: "u-0"}}
+			r := &room{erasure: undelivered(), sessions: map[string]*session{"s-0": {Session: report.Session{Participant: "u-0"}, nameErasure: undelivered()}}}
+			if status != 0 {
+				r.noteErasure(erase)
+			}
+			h.rooms[roomKey(erase)] = r
 		}
 		if gone := h.isGone(&c.call); gone != c.gone {
 			t.Errorf("%s: gone is %v", name, gone)

@@ -49,7 +49,9 @@ type session struct {
 	leftAt  int64
 	// nameErasure is that of its participant's name.
 	nameErasure delivery
-	reports     []*made // by seq
+	// nameErasureOver is when an attempt at that first succeeded or got 404, and 0 before.
+	nameErasureOver int64
+	reports         []*made // by seq
 	// refused are the times in which it was turned away for overload, and stranded those in which its edge could reach no node.
 	refused, stranded refusals
 	// late and joined are by the closing export.
