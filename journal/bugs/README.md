@@ -20,6 +20,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [A relay's heavy loss was blamed on its only sender's uplink](heavy-loss-both-ways.md).
 - [Held reports moved the blame to another sender](held-reports-wrong-sender.md).
 - [Six open kinds of wrong verdict, and reports that lack a field](last-misjudged.md). *Partly superseded by [controls](../controls.md).*
+- [Somebody whose token came late was told that she was not in the room](late-first-report.md).
 - [Faults that only look like a choice](like-a-choice.md).
 - [A loss late in a long report was "no episode"](loss-in-a-long-report.md).
 - [Wrong verdicts on new seeds](misjudged.md).
@@ -252,6 +253,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [A backlog never got through a slow line](backlog-on-a-slow-line.md).
 - [The desk read only part of a chat](chat-read-in-part.md).
 - [A body that was cut short was called invalid](cut-body.md).
+- [A sound that the app took off the page was blamed on the device](detached-sound.md).
 - [A Go client that had to post could stop for good, or start late](go-client-behind-a-proxy.md).
 - [The Go client let waking time pass for a sleep](go-client-uncovered-time.md).
 - [`Close` from `OnError` never returned](go-close.md).

@@ -31,6 +31,8 @@ func MissingFrom(accounts []account.Account, span, reads clock.Span) spans {
 		}
 		if first := &a.Reports[0]; first.Seq > 0 {
 			gaps = append(gaps, clock.Span{From: a.Session.JoinedAt, To: first.Interval().From - int64(first.At.Err)})
+		} else {
+			gaps = append(gaps, lateStart(accounts, a))
 		}
 		// A step of the clock that was taken for a sleep puts some reports too late, and the rest of those beyond what is read.
 		awake := clock.Always.To
@@ -61,6 +63,26 @@ func MissingFrom(accounts []account.Account, span, reads clock.Span) spans {
 		gaps[i] = gaps[i].Intersect(span)
 	}
 	return unite(gaps)
+}
+
+// startUpMs is how long an app may take from joining to the start of its first report.
+const startUpMs = 10_000
+
+// lateStart is the time for which a person was in the room before a session's first report, unless an app needs as long to start.
+// A token that an outage held up leaves the same reports as a wait in a lobby, so neither is called healthy.
+func lateStart(accounts []account.Account, a *account.Account) clock.Span {
+	first := &a.Reports[0]
+	gap := clock.Span{From: a.Session.JoinedAt, To: first.Interval().From - int64(first.At.Err)}
+	if a.Session.JoinedAt == 0 || gap.Length() <= startUpMs {
+		return clock.Span{}
+	}
+	if last := lastReportBy(accounts, gap.To); last != nil {
+		gap.From = max(gap.From, last.At.End)
+	}
+	if gap.Length() <= startUpMs {
+		return clock.Span{}
+	}
+	return gap
 }
 
 // silence is the time from a session's falling silent until the person's next session, unless that is too short to matter.

@@ -30,7 +30,7 @@ func (q *Search) lookInto(missing spans, costMs int64) {
 	if len(missing) == 0 {
 		return
 	}
-	last := q.lastReportBy(missing[len(missing)-1].From)
+	last := lastReportBy(q.Accounts, missing[len(missing)-1].From)
 	if last == nil {
 		return
 	}
@@ -47,10 +47,10 @@ func (q *Search) lookInto(missing spans, costMs int64) {
 	}
 }
 
-func (q *Search) lastReportBy(at int64) (last *account.Placed) {
-	for i := range q.Accounts {
-		for j := range q.Accounts[i].Reports {
-			if r := &q.Accounts[i].Reports[j]; r.At.End <= at && (last == nil || r.At.End > last.At.End) {
+func lastReportBy(accounts []account.Account, at int64) (last *account.Placed) {
+	for i := range accounts {
+		for j := range accounts[i].Reports {
+			if r := &accounts[i].Reports[j]; r.At.End <= at && (last == nil || r.At.End > last.At.End) {
 				last = r
 			}
 		}

@@ -1,9 +1,11 @@
 package rules_test
 
 import (
+	"slices"
 	"testing"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/report"
 )
@@ -21,6 +23,27 @@ func TestASessionThatEndedInAReloadAwaitsNoAudience(t *testing.T) {
 	accounts := parseScene(t, "anna relay=a sends=mic crashes=10\ntab as=anna relay=a sends=mic joins=11 leaves=50\nben relay=a watches=tab leaves=45").play()
 	if v := judgeEveryWay(t, accounts, "anna", clock.Span{From: at(20), To: at(55)}); v.Side != verdict.None {
 		t.Error(v.Sentence)
+	}
+}
+
+func TestTheTimeBeforeALateFirstReportIsNotCalledHealthy(t *testing.T) {
+	const room = "host relay=a sends=mic,cam\nanna relay=a joins=44\nben relay=a\n"
+	for name, c := range map[string]struct {
+		others   string
+		joinedAt float64
+		to       float64
+		want     verdict.Side
+	}{
+		"she joined long before it":       {"15..25 uplink host", 6, 60, verdict.Inconclusive},
+		"the span ends before it":         {"15..25 uplink host", 6, 30, verdict.Inconclusive},
+		"her app took a moment to start":  {"", 36, 60, verdict.None},
+		"she was there in another window": {"tab as=anna relay=a leaves=43", 6, 60, verdict.None},
+	} {
+		accounts := parseScene(t, room+c.others).play()
+		accounts[slices.IndexFunc(accounts, func(a account.Account) bool { return a.Session.JoinedAt == at(44) })].Session.JoinedAt = at(c.joinedAt)
+		if v := judgeEveryWay(t, accounts, "anna", clock.Span{From: at(10), To: at(c.to)}); v.Side != c.want {
+			t.Errorf("%s: %s", name, v.Sentence)
+		}
 	}
 }
 

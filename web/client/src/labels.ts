@@ -27,6 +27,8 @@ export interface ReceivedLabel {
   senderMuted?: boolean;
   /** The app has asked the relay for the track again, and has had no answer yet. */
   requested?: boolean;
+  /** The app has taken the track off the page, so it is no fault that its sound is not played. */
+  detached?: boolean;
 }
 
 /** Names a connection's tracks. Both are asked ten times a second, and a track with no label is left out. */

@@ -159,7 +159,9 @@ export function watch(room: Room, options: LiveKitOptions): Session {
         const paused = !read(publication, "isEnabled");
         // LiveKit disables the track of a muted sender, and in an outage it does not learn that the mute is over.
         const senderMuted = publication.track && read(publication.track, "isMuted");
-        return { ...nameOf(publication), from, paused, senderMuted, requested: requests.follow(publication, paused) };
+        const detached = publication.track && !read(publication.track, "attachedElements").length;
+        const requested = requests.follow(publication, paused);
+        return { ...nameOf(publication), from, paused, senderMuted, detached, requested };
       },
     },
   );

@@ -210,10 +210,11 @@ export class Sampler {
     }
     // A relay does not owe a track until it has the request, so zeros would blame it. A pause would deny that the viewer
     // is waiting. So the counts are left unknown, unless the relay is not heard at all: then the zeros show an outage.
-    const unanswered = this.unheardMs < OUTAGE_MS && this.labels.received?.(transceiver)?.requested;
+    const label = this.labels.received?.(transceiver);
+    const unanswered = this.unheardMs < OUTAGE_MS && label?.requested;
     const waited = streams.length || track.paused || unanswered ? 0 : (this.awaited.get(transceiver) ?? 0) + 1;
     this.awaited.set(transceiver, waited);
-    const counts = streams.length ? this.counts(streams) : undefined;
+    const counts = streams.length ? this.counts(streams, label?.detached) : undefined;
     if (unanswered && !counts?.packets) return track;
     if (counts) return { ...track, ...counts };
     if (waited <= GRACE_READINGS) return (track.paused ?? track.was_paused) ? track : undefined;
@@ -222,7 +223,7 @@ export class Sampler {
     return { ...track, packets: 0, ...(track.kind !== "audio" && { frames_received: 0, frames_decoded: 0 }) };
   }
 
-  private counts(streams: Stat[]): Partial<Received> {
+  private counts(streams: Stat[], detached?: boolean): Partial<Received> {
     const { counters } = this;
     const holders = (field: string) => [...new Set(streams.map((stream) => counters.holder(stream, field)))];
     const total = (field: string) => whole(sum(holders(field).map((holder) => counters.change(holder, field))));
@@ -236,7 +237,7 @@ export class Sampler {
     const packets = total("packetsReceived");
     // The decoder is asked for samples only while the device plays. An app that never played the track may not mean to.
     const everPlayed = !!numberOf(counters.holder(live, "totalSamplesReceived"), "totalSamplesReceived");
-    const unplayed = !!packets && change("totalSamplesReceived") === 0 && everPlayed;
+    const unplayed = !!packets && change("totalSamplesReceived") === 0 && everPlayed && !detached;
     return {
       packets,
       lost: total("packetsLost"),

@@ -158,6 +158,20 @@ test("a sender's mute is not the viewer's pause", async (t) => {
   assert.equal((await after(2)).received?.[0]?.paused, true);
 });
 
+test("sound that stops being played is a fault only while the app has it attached", async (t) => {
+  const { connect, after, subscribe } = call(t);
+  await connect();
+  const { track } = subscribe("TR_cam");
+  let packetsReceived = 0;
+  const read = () => [
+    { id: "in", type: "inbound-rtp", mid: "0", packetsReceived: ++packetsReceived, totalSamplesReceived: 960 },
+  ];
+  (Peer.made.at(-1) as Peer).getStats = () => Promise.resolve(snapshot(read()));
+  assert.equal((await after(3)).received?.[0]?.unplayed, undefined);
+  track?.attachedElements.push({} as HTMLMediaElement);
+  assert.equal((await after(3)).received?.[0]?.unplayed, true);
+});
+
 /** A hidden tile is shown, and neither a packet of it nor a pong has come yet. */
 async function showTile(t: TestContext) {
   const { world, room, connect, after, subscribe } = call(t);
