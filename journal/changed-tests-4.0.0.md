@@ -222,3 +222,13 @@ Independent tests of the fixes read these changes too.
 | The tests of each release's data | They wait for the relay's watermark after every fixture with earlier rules | The contract allows it, but a watermark that fell back in the conversion and recovered would pass |
 | The mute property test | It demands 90% right in place of 75%, and lets any true cause be blamed on a borderline ticket | Stricter on the whole |
 | `TestACohortIsFoundIfOnlyWhatItsMembersSendFails` | Its scene went from one sender to two | Looser, so the old scene is back beside the new one |
+
+## A last reading of the fault harness
+
+An independent review compared all of `test/faults` with `427a993f`, by reading. It found the checks of fleets, revisions, overload and time stricter, the liar trial as strict, and these changes looser.
+
+| change | what would have passed | now |
+| --- | --- | --- |
+| The drill `large` ran only with brief assignments | A bug that needs their real life of half an hour | `large` has the real value, and `large-brief` the brief one |
+| The harness's own list of promises went | Twelve of its entries had no number in the one list, and seven tests were named nowhere | They are P86 to P97. Going back during a rolling upgrade is not among them, as the upgrade to 4.0.0 takes a stop |
+| Seven new faults have weights | Nothing, but a seed now draws another schedule | `--only` with the older names gives the old draw |

@@ -26,7 +26,8 @@ import (
 
 // drills are the runs that need a cluster or a load of their own.
 var drills = map[string]func(r run, ctx context.Context, binary string) (*check.Result, error){
-	"reuse": run.reuse, "lopsided": run.lopsided, "up": run.up, "large": run.large, "regions": run.regions, "churn": run.churn, "links": run.links,
+	"reuse": run.reuse, "lopsided": run.lopsided, "up": run.up, "large": run.large, "large-brief": run.large,
+	"regions": run.regions, "churn": run.churn, "links": run.links,
 }
 
 func newDrillsCommand() *cobra.Command {
@@ -53,7 +54,7 @@ func newDrillsCommand() *cobra.Command {
 }
 
 func (r run) drill(ctx context.Context, name string) (*check.Result, error) {
-	if name == "large" {
+	if name == "large-brief" {
 		r.patches = append(r.patches, rig.BriefAssignments)
 	}
 	binary, err := rig.Build(ctx, r.dir, r.patches...)
