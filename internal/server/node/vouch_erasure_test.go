@@ -59,13 +59,13 @@ func annaAhead(id string, by time.Duration) report.Session {
 	return s
 }
 
-// The list has three erasures that their rooms' shards have lost, and one that found nothing. A later meeting has begun
-// in one room, the backend has renewed a token in another, and the node's log has only the hash of the third.
+// The list has four erasures that their rooms' shards have lost, and one that found nothing. The node's log has only the
+// hashes of two. A later meeting has begun in two rooms, and the backend has renewed a token in another.
 func TestANodeThatHasLostDataRepeatsTheListedErasures(t *testing.T) {
 	t.Parallel()
 	c := start(t, 1, node.Config{})
 	log := c.newAuditLog()
-	for room, idsTo := range map[string]*audit.Log{"erased": log, "reused": log, "hashed": nil, "refused": nil} {
+	for room, idsTo := range map[string]*audit.Log{"erased": log, "reused": log, "hashed": nil, "hashed-reused": nil, "refused": nil} {
 		ahead := annaAhead("ahead", 10*time.Minute)
 		c.send(room, annaIn("a"), ahead)
 		at := c.listLostErasure(room, func(at int64) []command.ErasedSession {
@@ -77,7 +77,7 @@ func TestANodeThatHasLostDataRepeatsTheListedErasures(t *testing.T) {
 		switch room {
 		case "erased":
 			c.send(room, ahead)
-		case "reused":
+		case "reused", "hashed-reused":
 			c.send(room, report.Session{ID: "next", Participant: "u-next", Name: "Grace Next", JoinedAt: at + 1})
 		}
 	}
@@ -85,11 +85,10 @@ func TestANodeThatHasLostDataRepeatsTheListedErasures(t *testing.T) {
 	if !strings.Contains(c.text("refused"), "Kowalska") {
 		t.Error("an erasure that was refused has been made")
 	}
-	if text := c.text("hashed"); text != "" {
-		t.Errorf("the room that is known by its hash has %q", text)
-	}
-	if erased, reused := c.text("erased"), c.text("reused"); erased != "" || strings.Contains(reused, "Kowalska") || !strings.Contains(reused, "Grace") {
-		t.Errorf("the rooms have %q and %q", erased, reused)
+	for _, rooms := range [][2]string{{"erased", "reused"}, {"hashed", "hashed-reused"}} {
+		if erased, reused := c.text(rooms[0]), c.text(rooms[1]); erased != "" || strings.Contains(reused, "Kowalska") || !strings.Contains(reused, "Grace") {
+			t.Errorf("the rooms %v have %q and %q", rooms, erased, reused)
+		}
 	}
 }
 
