@@ -68,6 +68,9 @@ func (f *facts) cohortFits(relay string, r result) bool {
 	if r.branch == branchMuchOfRelay {
 		return f.Viewer.Session.Tags != ""
 	}
+	if r.branch == branchSendersLost {
+		return true // However large their audience is, two senders can share a provider.
+	}
 	if r.Side == verdict.Relay && (sendersRelayAcquitted(f) || troubleWasWidespread(f)) {
 		return true // The other relay on the way had a fault that was everywhere.
 	}
@@ -144,5 +147,6 @@ func (q *evaluation) fetchControls() error {
 // failedAudienceMeanwhile reports whether a relay failed outright for a part of an audience's episode. However much more their own
 // lines cost the viewers, that part is an episode of the sender's.
 func failedAudienceMeanwhile(key subject, rooms *relayvote.Finding) bool {
-	return key.Group.Episodes[0].Viewer == nil && rooms.OutrightMs >= lingersMs && 2*rooms.OutrightMs < key.Group.Time().Length()
+	rest := key.Group.Time().Length() - rooms.OutrightMs
+	return key.Group.Episodes[0].Viewer == nil && rooms.OutrightMs >= lingersMs && rest > min(rooms.OutrightMs, 2*lingersMs)
 }

@@ -105,6 +105,14 @@ func nearRelaySinglesOut(f *facts) bool {
 // This room is one more of them if its trouble has a relay's shape: several people at once, or both of one person's ways.
 func nearRelaysRoomsWereInStep(f *facts) bool {
 	rooms := f.roomsInStep(f.nearRelay())
+	// An overload can take nearly everything and still let packets through, so trouble of either kind may be the same.
+	if all := f.otherRoomsOn(f.nearRelay()); all != nil && f.HarmPercent >= wholePercent && !blackout(f) {
+		rooms = votes{all.InStep, all.Rooms - all.InStep}
+	}
+	// A relay with up to three other rooms may have failed somebody in only one.
+	if rooms.atLeast(troubledPercent) && f.CoreSpan().Length() >= seldomMatchedMs {
+		return true
+	}
 	if blamesOffice(f) || blamesUplink(f) && senderFailedBothWays(f) || blamesDownlink(f) && viewerLostOwnPackets(f) {
 		rooms.hit++
 	}

@@ -90,6 +90,8 @@ const (
 	doubtingAlikePercent = 15
 	// Under one in a thousand faults of a person's own link falls in the same seconds as trouble in inStepPercent of their relay's rooms, and in two.
 	inStepPercent = 35
+	// From seldomMatchedMs on, a stranger's own trouble seldom has both the same start and the same end, so one room in step is a sign.
+	seldomMatchedMs = 15_000
 	// crossingPercent of a relay's rooms hit at one time may be all that cross one of its links.
 	crossingPercent = 4
 	// troubledPercent of a relay's rooms hit at one time are far more than have trouble of their own.

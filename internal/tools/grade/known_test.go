@@ -130,10 +130,33 @@ func TestAProviderThatSinglesOutAFewOnEachOtherRelayGetsItsVictims(t *testing.T)
 	}
 }
 
-// The relay has three other rooms, and fails somebody in one of them. journal/echo.md says what was tried.
+func TestAProviderThatHasTwoSendersOfAKeynoteIsNotTakenForTheirRelay(t *testing.T) {
+	holdOneRoom(t, "provider-in-keynote", 6100089, 0)
+}
+
+// The viewer loses nearly everything, and the three other rooms that were in step lose some.
+func TestARelaysOverloadOfSomeIsNotTakenForADownlink(t *testing.T) {
+	holdOneRoom(t, "two-relays-hit-some", 6100083, 7)
+}
+
+func TestALongFaultInStepWithOneOfTwoOtherRoomsIsNotTakenForAnUplink(t *testing.T) {
+	holdOneRoom(t, "two-relays-hit-some", 6200020, 3)
+}
+
+// The relay's outage is over half of the time for which the provider fails some of the audience.
+func TestASenderIsToldOfTheirRelaysLongOutageWithinAProvidersFault(t *testing.T) {
+	holdRightOrInconclusive(t, oneRoomOf(t, "provider-and-relay", 6200058, 12, scenario.Options{NoTags: true}), &Plan{FinalOnly: true})
+}
+
+// The relay has three other rooms, and fails somebody in one of them.
 func TestARelayWithFewRoomsThatFailsAFewIsNotTakenForTheirDownlinks(t *testing.T) {
+	holdOneRoom(t, "two-relays-hit-some", 5600038, 2)
+}
+
+// The fault lasts for 7 s, and is in step with one of the six other rooms. journal/bugs/relay-with-few-rooms.md says what was tried.
+func TestARelayThatFailsAFewForSomeSecondsIsNotTakenForTheirDownlinks(t *testing.T) {
 	if !knownbug.Expect(t, "peers-spared") {
-		holdOneRoom(t, "two-relays-hit-some", 5600038, 2)
+		holdOneRoom(t, "two-relays-hit-some", 6200080, 0)
 	}
 }
 
