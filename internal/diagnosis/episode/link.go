@@ -14,7 +14,9 @@ import (
 type Link struct {
 	Relay string
 	// Moved says that the same session was on another relay afterwards.
-	Moved         bool
+	Moved bool
+	// Arrived says that it came to the relay as the episode began, and so cannot show when a fault there began.
+	Arrived       bool
 	UsualRTT, RTT int64
 	// QueuedAt is when the first of its reports that shows a queue ended, and 0 if there is none or its clock is unsure.
 	QueuedAt int64
@@ -83,17 +85,43 @@ func linkOf(a *account.Account, span clock.Span, older bool) Link {
 	return p.link(a, span)
 }
 
-func (p *phases) link(a *account.Account, span clock.Span) Link {
-	var l Link
+// relayDuring returns the relay that a session was on as a span began, and whether it was on another afterwards.
+func relayDuring(a *account.Account, span clock.Span) (relay string, moved bool) {
 	for i := range a.Reports {
 		// A report names the relay at its end, which may be the one that the session fled to.
 		switch r := &a.Reports[i]; {
 		case r.Relay == "":
-		case r.At.End <= span.From || l.Relay == "":
-			l.Relay = r.Relay
+		case r.At.End <= span.From || relay == "":
+			relay = r.Relay
 		case r.At.End <= span.To+trailMs:
-			l.Moved = r.Relay != l.Relay
+			moved = r.Relay != relay
 		}
+	}
+	return relay, moved
+}
+
+// movedOnto returns the end of a session's first report from a new relay, if the episode lies on that one and not on the one that it left.
+// It does if the session left as the episode began, and that went on for longer than a picture takes to appear, or a connection to be made.
+func (p *phases) movedOnto(left string, span clock.Span) (at int64, moved bool) {
+	i := slices.IndexFunc(p.during, func(r *account.Placed) bool { return r.Relay != "" && r.Relay != left })
+	if i < 0 || i > 0 && p.during[i-1].At.End > span.From+window.LeftAtOnceMs {
+		return 0, false
+	}
+	var there, connected int64
+	for _, r := range p.during[i:] {
+		if ms := r.Interval().Intersect(span).Length(); r.Relay == p.during[i].Relay {
+			there, connected = there+ms, connected+ms*one(r.Connection <= report.Connected)
+		}
+	}
+	return p.during[i].At.End, there >= window.ReconnectMs || connected > keyFrameMs+window.LeftAtOnceMs
+}
+
+func (p *phases) link(a *account.Account, span clock.Span) Link {
+	var l Link
+	l.Relay, l.Moved = relayDuring(a, span)
+	if at, moved := p.movedOnto(l.Relay, span); moved {
+		l.Relay, l.Moved = relayDuring(a, clock.Span{From: at, To: span.To})
+		l.Arrived = true
 	}
 	usual := make([]int64, 0, usualReports)
 	for _, r := range p.usual {
@@ -103,6 +131,11 @@ func (p *phases) link(a *account.Account, span clock.Span) Link {
 	}
 	l.CountsChecks = len(p.usual) > 0 && p.usual[0].Responses.Known()
 	l.UsualRTT = stat.Median(usual)
+	if l.Arrived && l.UsualRTT > 0 {
+		// The new relay may be further away, and that is no queue.
+		there := slices.DeleteFunc(slices.Clone(a.Reports), func(r account.Placed) bool { return r.Relay != l.Relay })
+		l.UsualRTT = max(l.UsualRTT, leastRTT(&account.Account{Reports: there}))
+	}
 	for _, r := range p.until {
 		if r.Relay == l.Relay {
 			l.RTT = max(l.RTT, count(r.RTT))

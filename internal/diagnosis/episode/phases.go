@@ -33,7 +33,7 @@ type Phase struct {
 
 // phasesOf returns an episode's phases, or nil if it has the marks of one fault.
 func (q *Search) phasesOf(h *Group, s *Episode) []*Episode {
-	if s.part != entire || s.Surrounds || s.Link.Relay == "" || s.Coarse || s.Doubtful || s.Hint || s.Link.Moved || s.Reconnected || s.CoreSpan().Length() < 2*phaseMs {
+	if s.part != entire || s.Surrounds || s.Link.Relay == "" || s.Coarse || s.Doubtful || s.Hint || s.Link.Moved || s.Link.Arrived || s.Reconnected || s.CoreSpan().Length() < 2*phaseMs {
 		return nil
 	}
 	// Speech dates an episode, but fits through many a cap. Such a cap is then a part of the episode that only the sender's reports date.

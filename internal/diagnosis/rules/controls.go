@@ -15,11 +15,12 @@ import (
 func (f *facts) askControls(r result) {
 	e := f.further
 	for _, b := range append([]verdict.Blame{r.Blame}, r.suspects...) {
-		key, blamed := f.subject(b.Culprit), r.Side == verdict.Relay
+		key := f.subject(b.Culprit)
 		if _, known := e.controls[key]; known || b.Side != verdict.Relay || b.Culprit == "" || e.everyRelay == nil {
 			continue
 		}
-		if (blamed || e.rooms[key] != nil) && needsControl(f.otherRoomsOn(b.Culprit), blamed) || f.cohortFits(b.Culprit, r) {
+		// However large their audience is, two senders can share a provider.
+		if f.leavesDoubt(b.Culprit, r) || r.branch == branchSendersLost {
 			f.waits.controls, e.wantedControls = true, want(e.wantedControls, key)
 		}
 	}
@@ -27,6 +28,12 @@ func (f *facts) askControls(r result) {
 	if _, known := e.controls[key]; !known && e.everyRelay != nil && (f.audienceMayBeACohort(r) || f.deviceMayBeOneOfMany(r)) {
 		f.waits.controls, e.wantedControls = true, want(e.wantedControls, key)
 	}
+}
+
+// leavesDoubt reports whether this room or the relay's others show what a provider's fault would leave too.
+func (f *facts) leavesDoubt(relay string, r result) bool {
+	blamed := r.Side == verdict.Relay
+	return (blamed || f.further.rooms[f.subject(relay)] != nil) && needsControl(f.otherRoomsOn(relay), blamed) || f.cohortFits(relay, r)
 }
 
 // audienceMayBeACohort reports whether a sender who asks is in doubt only because some of their viewers were hit.
@@ -68,9 +75,6 @@ func (f *facts) cohortFits(relay string, r result) bool {
 	if r.branch == branchMuchOfRelay {
 		return f.Viewer.Session.Tags != ""
 	}
-	if r.branch == branchSendersLost {
-		return true // However large their audience is, two senders can share a provider.
-	}
 	if r.Side == verdict.Relay && (sendersRelayAcquitted(f) || troubleWasWidespread(f)) {
 		return true // The other relay on the way had a fault that was everywhere.
 	}
@@ -108,6 +112,8 @@ func (f *facts) heedControls(r result) result {
 		r.rule = ruleWidespread
 	case r.Side == verdict.Relay && f.control(r.Culprit) == relayvote.Uncontrolled && f.failedAsAWhole(r.Culprit):
 		// Where there is only one relay, it is far likelier to fail most of its rooms than a provider is to have half of each.
+	case r.branch == branchSendersLost && !f.acquitted(r.Blame) && !f.leavesDoubt(r.Culprit, r):
+		// The trouble on the other relays may be this room's own audience, so only an acquittal counts.
 	case r.Side == verdict.Relay && f.control(r.Culprit) != relayvote.Confined:
 		f.found = r
 		return uncontrolledRelay.decide(f)

@@ -222,7 +222,8 @@ func otherRoomsWentDark(f *facts) bool {
 // outlastsFailure: the episode went on after the blamed relay's other rooms were back.
 func outlastsFailure(f *facts) bool {
 	rooms := f.blamedRooms()
-	if rooms.Failure.Empty() || vaguelyPlaced(f) {
+	// The other rooms are read only until soon after the part of an episode that is judged.
+	if rooms.Failure.Empty() || vaguelyPlaced(f) || f.HiddenEnd && rooms.Failure.To > f.CoreSpan().To+lingersMs {
 		return false
 	}
 	// An overload is mild, and its rooms are hit only now and then.
@@ -323,7 +324,12 @@ func beganApartFromFailure(f *facts) bool {
 	hiccup := rooms.Failure.From > core.From && 3*rooms.FailedMs >= 2*core.Length() && !viewerKeptWaiting(f) && !senderQueuedAlone(f)
 	apart := stat.Distance(rooms.Failure.From, core.From) > sameEndMs && !hiccup
 	return rooms.Standing == relayvote.Failed && apart && stat.Percent(rooms.Alike, rooms.RoomsHit) < settledHitPercent &&
-		f.HarmPercent >= plainHarmPercent && !vaguelyPlaced(f) && !f.Midway
+		f.HarmPercent >= plainHarmPercent && !vaguelyPlaced(f) && !f.cameMidwayTo(f.found.Culprit)
+}
+
+// cameMidwayTo reports whether a fault of a relay may be older than the episode, as the viewer or the sender was not there before.
+func (f *facts) cameMidwayTo(relay string) bool {
+	return f.Midway || f.Link.Arrived && f.Link.Relay == relay || f.sender.Arrived && f.sender.Relay == relay
 }
 
 // longAmongHitRooms reports whether several of a relay's rooms, and a fifth, were hit for most of an episode that is longer than private trouble lasts.

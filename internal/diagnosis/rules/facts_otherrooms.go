@@ -122,7 +122,7 @@ func (f *facts) failedAsAWhole(relay string) bool {
 	outlasts := !f.Cut && !f.HiddenEnd && !f.Link.Moved && !f.sender.Moved && rooms.Failure.To > f.Span.To+shift+f.ErrMs+lingersMs
 	severe := f.Outage || f.HarmPercent >= plainHarmPercent && rooms.Alike < episode.Several
 	// An outage that began well into a failure is something new.
-	predates := f.Outage && !f.Midway && rooms.Alike < episode.Several && rooms.Failure.From < f.Span.From+shift-f.ErrMs-lingersMs
+	predates := f.Outage && !f.cameMidwayTo(relay) && rooms.Alike < episode.Several && rooms.Failure.From < f.Span.From+shift-f.ErrMs-lingersMs
 	return explains && !predates && (!outlasts || !severe)
 }
 

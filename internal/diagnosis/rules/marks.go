@@ -109,8 +109,8 @@ func nearRelaysRoomsWereInStep(f *facts) bool {
 	if all := f.otherRoomsOn(f.nearRelay()); all != nil && f.HarmPercent >= wholePercent && !blackout(f) {
 		rooms = votes{all.InStep, all.Rooms - all.InStep}
 	}
-	// A relay with up to three other rooms may have failed somebody in only one.
-	if rooms.atLeast(troubledPercent) && f.CoreSpan().Length() >= seldomMatchedMs {
+	// A relay with up to three other rooms may have failed somebody in only one. That is too little against a sender's own signs of a cap.
+	if rooms.atLeast(troubledPercent) && f.CoreSpan().Length() >= seldomMatchedMs && (!blamesUplink(f) || !capShows(f)) {
 		return true
 	}
 	if blamesOffice(f) || blamesUplink(f) && senderFailedBothWays(f) || blamesDownlink(f) && viewerLostOwnPackets(f) {
