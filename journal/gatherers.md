@@ -74,4 +74,5 @@ With nobody woken, the verdicts that say "no episode" in a fault's first 14 s fe
 ## What is left
 
 Gathering still adds the wrong blames of the last column, and rarely a false incident. Most blame a relay or a sender for a fault of a provider or a country.
+With the rules at `9e118b51`, seeds 401 to 414 have 11 wrong blames in three fleets, a false incident and one false "no episode". `TestAProviderThatFillsARelayConvictsNoRelayWhileOthersGather` and `TestASenderIsNotCalledHealthyWhileTheirRelayFailsAViewerAndOthersGather` show one of each, and are expected to fail.
 Before the last changes, with a third of the sessions stopped, 7 of 15,080 verdicts called a sender's fault no episode, and 2 of 389 incidents blamed a sender for a drained relay. That was not run again. A sender whose whole audience is over 11.5 s behind can still be called healthy on their own reports alone.

@@ -124,7 +124,7 @@ freezeframe bench --participants 20000 --keynote 10000 --pack 100 --edges 0 --ti
 
 That is `427a993f` on a busy machine. CPU stayed between 0.73 and 0.92 cores. From minute 48 to 65, three quarters of the live heap's growth was cached windows and rasters, as tickets fall on the whole of an ever longer keynote. That cache may take a twelfth of a node's memory, up to 2 GB, and was far from full. Rosters and departed sessions grow too.
 
-Of 34,290 graded tickets, 4 were wrong, and 3 of those were final. They named one sender's uplink where the truth was another's. They did not come back with later rules in 43,000 graded tickets on ninety minutes of the same mix, replayed without a cluster with 30 to 1,100 seats. Their cause is not known. Eight more finals were inconclusive though the truth was known.
+Of 34,290 graded tickets, 4 were wrong, and 3 of those were final. They named one sender's uplink where the truth was another's. They did not come back with later rules in 43,000 graded tickets on ninety minutes of the same mix, replayed without a cluster with 30 to 1,100 seats. Nor did they come in 224 generated meetings in which three senders' uplinks failed several times in five minutes. So no test shows them, and their cause is not known. Eight more finals were inconclusive though the truth was known.
 
 ## Routes and commands
 

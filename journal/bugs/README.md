@@ -50,6 +50,9 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [A room settled what only other rooms could tell](crowd-settled-too-much.md).
 - [Faults that met in one room blamed the wrong party](one-stream-settled-a-doubt.md).
 - [A provider whose fault ended 3 s apart on two relays convicted one of them](provider-staggered.md).
+- [A relay with few rooms that failed a few people was taken for their own links](relay-with-few-rooms.md).
+- [Whoever moved onto a failing relay was blamed for it](moved-onto-failing-relay.md).
+- [A provider's incident started with a relay's earlier fault](cohort-starts-with-relay.md).
 - [A cohort had no incident beside two others, and its senders were not told](cohort-lost-its-witnesses.md).
 - [A relay that failed all its rooms was inconclusive](failed-relay-doubted.md).
 - [A cohort's members got inconclusive, and the grader called that right](members-left-inconclusive.md).

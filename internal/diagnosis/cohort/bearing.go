@@ -86,6 +86,35 @@ func (f Fault) shortened(relays map[string]*OnRelay) Fault {
 	return f
 }
 
+// begunLater returns a fault without the start of its run, if its members were then in trouble only on relays that failed the others too.
+func (f Fault) begunLater(relays map[string]*OnRelay) Fault {
+	first := 0
+	for first < f.Run.Len() && onlyRelaysFailedAt(relays, first) {
+		first++
+	}
+	if f.Run.Len()-first < leastSeconds {
+		return f
+	}
+	f.Run.First, f.Bearings.First = f.Run.First+int64(first), f.Bearings.First+int64(first)
+	for name, letters := range f.Bearings.Relays {
+		f.Bearings.Relays[name] = letters[first:]
+	}
+	return f
+}
+
+// onlyRelaysFailedAt reports whether some relay failed most of those who are no members in a second of a run, and the members on the rest were well.
+func onlyRelaysFailedAt(relays map[string]*OnRelay, i int) bool {
+	var failed, rest Split
+	for _, on := range relays {
+		if here := splitAt(on, i); here.othersPercent(0) >= filledPercent {
+			failed.add(here)
+		} else {
+			rest.add(here)
+		}
+	}
+	return failed.People-failed.Members >= leastOthers && rest.Members >= leastRest && stat.Percent(rest.MembersHit, rest.Members) < runPercent
+}
+
 func bearingsOf(run relayvote.Seconds, relays map[string]*OnRelay, harm Flags) Bearings {
 	everywhere := make([]Split, run.Len())
 	for _, on := range relays {

@@ -101,7 +101,7 @@ func try(trial Trial, t *Turnout) (c conviction, guilty bool) {
 		onRelays, amongSenders = evidence(byRelay(cells, relays)), evidence(sendersOf(t.Relays))
 	}
 	c.weight, c.Bearings = inRooms+onRelays+amongSenders, bearingsOf(trial.Run, t.Relays, c.Harm)
-	c.Fault = c.shortened(t.Relays)
+	c.Fault = c.shortened(t.Relays).begunLater(t.Relays)
 	// The first two tests read the same facts. The third reads others, so it adds to either.
 	return c, max(0, inRooms, onRelays)+max(0, amongSenders) >= leastEvidence+math.Log(float64(all.People))
 }

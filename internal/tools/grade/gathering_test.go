@@ -11,6 +11,7 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/lib/outbox"
 	"example.com/freezeframe/internal/query/offline"
 	"example.com/freezeframe/internal/tools/sim/scenario"
@@ -297,4 +298,17 @@ func TestASlowPictureIsNotCalledHealthyWhileItsSenderIsFarBehind(t *testing.T) {
 // Those who were spared report last, so at first the crowd on a relay seems hit as a whole.
 func TestAProviderThatFillsAKeynoteConvictsNoRelayWhileOthersGather(t *testing.T) {
 	compareOnce(t, "provider-in-keynote", 312, 14_000)
+}
+
+// Until their spared neighbours report, its victims on the other relays look like whole rooms that lost this relay's senders.
+func TestAProviderThatFillsARelayConvictsNoRelayWhileOthersGather(t *testing.T) {
+	if !knownbug.Expect(t, "gathered (relay-other-rooms)") {
+		compareOnce(t, "provider-fills-relay", 403, 7000)
+	}
+}
+
+func TestASenderIsNotCalledHealthyWhileTheirRelayFailsAViewerAndOthersGather(t *testing.T) {
+	if !knownbug.Expect(t, "gathered (no-episode)") {
+		compareOnce(t, "shared-partial", 404, 7000)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query/offline"
 	"example.com/freezeframe/internal/tools/sim/scenario"
 	"example.com/freezeframe/internal/tools/sim/world"
@@ -75,6 +76,28 @@ func (r *twinRoom) recording() (all []report.Report) {
 	return all
 }
 
+func (r *twinRoom) firstViewersVerdict(t *testing.T) *verdict.Verdict {
+	t.Helper()
+	replay := newReplay(r.Scenario, offline.Options{})
+	if err := replay.until(math.MaxInt64); err != nil {
+		t.Fatal(err)
+	}
+	h := &hearing{room: r.Scenario, replay: replay}
+	return h.ask(t, r.viewers[0].Participant, r.span().Widen(5000, 20_000))
+}
+
+// It stands for all the rare faults of the next test, which shows that no rule can tell them from the common ones.
+func TestARelayThatFailsOneClientIsNotTakenForTheirDownlink(t *testing.T) {
+	if knownbug.Expect(t, "the side is viewer") {
+		return
+	}
+	r := newTwinRoom(t)
+	r.strikePart("a", r.viewers[:1])
+	if v := r.firstViewersVerdict(t); v.Side != verdict.Relay {
+		t.Errorf("the side is %s: %s", v.Side, v.Sentence)
+	}
+}
+
 // Each line of the limits in docs/reference/rules.md is a rare fault with the very reports of a common one. See journal/twin-worlds.md.
 func TestRareFaultsHaveTheReportsOfCommonOnes(t *testing.T) {
 	t.Parallel()
@@ -126,12 +149,7 @@ func TestRareFaultsHaveTheReportsOfCommonOnes(t *testing.T) {
 			if !reflect.DeepEqual(rare.recording(), common.recording()) {
 				t.Error("the two recordings differ")
 			}
-			replay := newReplay(common.Scenario, offline.Options{})
-			if err := replay.until(math.MaxInt64); err != nil {
-				t.Fatal(err)
-			}
-			h := &hearing{room: common.Scenario, replay: replay}
-			if v := h.ask(t, common.viewers[0].Participant, common.span().Widen(5000, 20_000)); v.Side != c.side {
+			if v := common.firstViewersVerdict(t); v.Side != c.side {
 				t.Errorf("[%s] %s The common fault must get its answer, %s", v.Branch, v.Sentence, c.side)
 			}
 		})
