@@ -74,6 +74,9 @@ func (q *evaluation) appeal(shared []verdict.Shared, findings []*finding, groups
 
 // settles reports whether the counts are enough for a finding's shared episode.
 func (f *finding) settles(s *verdict.Shared) bool {
+	if f.group.Glimpsed(f.facts.From) {
+		return false
+	}
 	// A sender who fled to another relay is a witness too, and among few may tip the count. Those who were hit already may have another's fault.
 	// Frames that were never made hit everybody, and a jury would be drawn only from those who also had such a fault.
 	fewFled := f.rule == ruleRelayDied && s.Affected < crowd
