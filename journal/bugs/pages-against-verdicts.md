@@ -11,13 +11,16 @@
 | The lesser of two faults was `inconclusive` in the list, and not in its viewers' verdicts | A juror's ticket was on their worst episode, and so said nothing of this one | It is on their worst of that sender | the console's test of an episode inside another |
 | A summary, or the list, lacked a fault of a few seconds beside a mute | Only a viewer's ticket let lost speech outweigh a mute's margin | A sender's report with heavy loss ends the margin for every reader. A second that was spoken throughout can be an episode, and a summary counts all of a sender's episode | 55, 97, 324 |
 | An estimated timeline in long steps, or the list, took a fault after a mute for the wait for a key frame | Each reader widened the mute again, over the time in which the sender reported trouble | None does | 176, 229 |
+| A summary lacked speech that was lost for two seconds after a mute | Half a report was trimmed off each end of a run, also where the mute had already cut it | That end is not trimmed | 637 |
+| A gallery's list blamed a sender's healthy relay for two seconds after their mute, while another relay failed | The probe took nearly all of that time for idle. The rest showed who was hit, and was too short to clear anybody | Such an episode goes to the jury | 1056, 1464 |
 
 **Cost.** Such an estimated timeline takes one more round, which goes through the sessions of those steps. It is bounded at 20 million reports, and the worst steps come first. The rows of the relays, and a moment's list of people, do not have those reconnections.
 
 Seeds up to 1,000 also showed that [cameras which were off counted as lost](cameras-off-count-as-lost.md), and that [a juror could hide a slow encoder](juror-hides-slow-encoder.md). With the last two rows, those made 30 seeds fail.
 
-**Still open.** `TestPagesAgreeWithVerdictsOnTheHardestRandomMeetings` has the five of 1,000 seeds that still fail.
+**Still open.** Eight of the first 1,600 seeds fail, and `TestPagesAgreeWithVerdictsOnTheHardestRandomMeetings` has one or two of each kind.
 
-- In 73, a sender's uplink and their relay fail together. The list has both, as planted, and the verdicts have only the relay.
-- In 487, two uplinks on one relay fail together. One sender's own verdict names their uplink. The list is `inconclusive`, like the other 17 verdicts.
-- In 461, 637 and 893, all that a mute leaves of a downlink's fault is one report, with 0.8 s lost. The windows do not keep how much a report lost, so a summary cannot tell that from a hiccup.
+- In 73 and 1471, a sender's uplink and a relay fail together. The list has both, as planted, and the verdicts do not name both.
+- In 1355 they do so too, and the list and the sender's own verdict blame the sender's healthy relay.
+- In 487, 1497 and 1562, two uplinks on one relay fail together. One sender's own verdict names their uplink. The list is `inconclusive`, like all other verdicts.
+- In 461 and 893, all that a mute leaves of a fault is one report, with 0.8 s lost. The windows do not keep how much a report lost, so a summary cannot tell that from a hiccup.

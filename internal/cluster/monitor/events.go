@@ -19,6 +19,9 @@ const (
 	postsAtOnce = 16
 	// An event is tried again after a pause that doubles.
 	firstRetry, longestRetry = time.Second, 5 * time.Minute
+	// A pulse is acted on for so many steps after it was asked for: its round's three, and the next pulse.
+	// After a longer stall, another monitor may have posted what follows its events.
+	pulseSteps = 4
 	// A failing event is given up at this age, which is just before its shard would forget it.
 	giveUpAfter = incidentstore.EventLife*time.Millisecond - 2*longestRetry
 )
@@ -37,8 +40,9 @@ type courier struct {
 	*monitor
 	mu       sync.Mutex
 	attempts map[string]*attempt // by the event's id
-	// due is what the last round found, less what has been started since.
+	// due is what the last round found, less what has been started since. It holds until stale.
 	due     []*attempt
+	stale   time.Time
 	posting int
 	// resumes is when the receiver wants posts again.
 	resumes time.Time
@@ -70,12 +74,13 @@ func (c *courier) resting() (ids []string) {
 	return ids
 }
 
-// step starts the attempts that are due, and adds the events that are done to the reviews. An incident's events go in order.
-func (c *courier) step(ctx context.Context, pulses []*shard.Pulse, reviews []command.Review) {
+// step starts the attempts that are due, and adds the events that are done to the reviews.
+// An event waits until its incident's earlier ones have left the shard, or else the next monitor could repeat one of those after it.
+func (c *courier) step(ctx context.Context, asked time.Time, pulses []*shard.Pulse, reviews []command.Review) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now, waiting := time.Now(), 0
-	c.due = nil
+	c.due, c.stale = nil, asked.Add(pulseSteps*(stepWait+c.travel))
 	for id, p := range pulses {
 		if p == nil {
 			continue
@@ -91,6 +96,7 @@ func (c *courier) step(ctx context.Context, pulses []*shard.Pulse, reviews []com
 			a.listed, a.age = now, time.Duration(p.Now-e.At)*time.Millisecond
 			if a.done {
 				reviews[id].Delivered = append(reviews[id].Delivered, e.Key)
+				heldUp[e.Incident.ID] = true
 				continue
 			}
 			if c.Deliver != nil && !heldUp[e.Incident.ID] && !a.posting && !now.Before(a.next) {
@@ -111,15 +117,22 @@ func (c *courier) step(ctx context.Context, pulses []*shard.Pulse, reviews []com
 
 // start runs under the lock.
 func (c *courier) start(ctx context.Context) {
-	for ; len(c.due) > 0 && c.posting < postsAtOnce && !time.Now().Before(c.resumes) && ctx.Err() == nil; c.due = c.due[1:] {
+	for ; len(c.due) > 0 && c.posting < postsAtOnce && !time.Now().Before(c.resumes) && time.Now().Before(c.stale) && ctx.Err() == nil; c.due = c.due[1:] {
 		a := c.due[0]
 		a.posting, c.posting = true, c.posting+1
 		c.running.Go(func() { c.post(ctx, a) })
 	}
 }
 
+// current reports whether the rounds have kept up, so that no other monitor can have got ahead.
+func (c *courier) current() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Now().Before(c.stale)
+}
+
 func (c *courier) post(ctx context.Context, a *attempt) {
-	err := c.Deliver(ctx, &a.event.Event)
+	err := c.Deliver(ctx, &a.event.Event, c.current)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	a.posting, c.posting = false, c.posting-1

@@ -29,7 +29,7 @@ func deliverAll(t *testing.T, events int, gap time.Duration, answer func(id stri
 	bubble.Test(t, func(t *testing.T) {
 		var mu sync.Mutex
 		began := time.Now()
-		c := newCourier(&monitor{Config: Config{Deliver: func(_ context.Context, e *incident.Event) error {
+		c := newCourier(&monitor{Config: Config{Deliver: func(_ context.Context, e *incident.Event, _ func() bool) error {
 			at := time.Since(began)
 			time.Sleep(10 * time.Millisecond)
 			err := answer(e.ID, at)
@@ -55,7 +55,7 @@ func deliverAll(t *testing.T, events int, gap time.Duration, answer func(id stri
 				return e.At > now || rests
 			})
 			listed = listed[:min(len(listed), 128)]
-			c.step(t.Context(), []*shard.Pulse{{Now: now, Events: listed}}, reviews)
+			c.step(t.Context(), time.Now(), []*shard.Pulse{{Now: now, Events: listed}}, reviews)
 			for _, key := range reviews[0].Delivered {
 				waiting = slices.DeleteFunc(waiting, func(e incidentstore.PendingEvent) bool { return e.ID == string(key) })
 			}
@@ -114,4 +114,36 @@ func TestAQuickReceiverGetsABacklogInOneRound(t *testing.T) {
 	if delivered, posted := deliverAll(t, 128, 0, func(string, time.Duration) error { return nil }); len(delivered) != 128 || slices.Max(posted) >= roundEvery {
 		t.Errorf("%d were delivered, the last after %v", len(delivered), slices.Max(posted))
 	}
+}
+
+// Whatever is still on the shard, the next monitor posts again.
+func TestAnEventIsNotPostedWhileAnEarlierOneCouldBeRepeated(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var posted []string
+		c := newCourier(&monitor{Config: Config{Deliver: func(_ context.Context, e *incident.Event, _ func() bool) error {
+			posted = append(posted, e.ID)
+			return nil
+		}}})
+		round := func(stall time.Duration, ids ...string) {
+			asked, pulse := time.Now(), &shard.Pulse{}
+			for _, id := range ids {
+				pulse.Events = append(pulse.Events, incidentstore.PendingEvent{Key: []byte(id), Event: incident.Event{ID: id, Incident: incident.Incident{ID: "i"}}})
+			}
+			time.Sleep(stall)
+			c.step(t.Context(), asked, []*shard.Pulse{pulse}, make([]command.Review, 1))
+			c.running.Wait()
+		}
+		expect := func(when string, want ...string) {
+			if !slices.Equal(posted, want) {
+				t.Fatalf("%s, %v were posted", when, posted)
+			}
+		}
+		round(10*time.Second, "opened", "ended")
+		expect("after a pause in which another monitor may have posted both")
+		round(0, "opened", "ended")
+		round(0, "opened", "ended")
+		expect("while the shard still has the first", "opened")
+		round(0, "ended")
+		expect("once it has gone", "opened", "ended")
+	})
 }

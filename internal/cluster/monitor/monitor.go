@@ -62,7 +62,8 @@ type Config struct {
 	// VotesOf, if set, returns the evidence on relays that a shard's erased lane was part of.
 	VotesOf func(ctx context.Context, shard uint32, note votes.Change) ([]incident.Change, error)
 	// Deliver, if set, makes one attempt to tell a webhook of an event. Audience says of which.
-	Deliver  func(context.Context, *incident.Event) error
+	// It asks current just before it sends, and fails if that is false.
+	Deliver  func(ctx context.Context, e *incident.Event, current func() bool) error
 	Audience incident.Audience
 	// OnDuty reports whether this node is the one to watch.
 	OnDuty func() bool
@@ -127,7 +128,7 @@ func (m *monitor) round(ctx context.Context) {
 	relays := shard.SumRelays(pulses)
 
 	reviews, start := make([]command.Review, len(pulses)), m.toStart(relays, len(pulses))
-	m.events.step(ctx, pulses, reviews)
+	m.events.step(ctx, began, pulses, reviews)
 	m.cases.step(ctx, pulses, failing(relays, seconds), reviews)
 	m.changes.step(ctx, pulses, reviews)
 	m.series.show(relays, m.cases.openRelays())

@@ -186,7 +186,7 @@ func (w *watched) votesOf(_ context.Context, id uint32, note votes.Change) ([]in
 	return w.shards[id].VotesOf(note)
 }
 
-func (w *watched) deliver(_ context.Context, e *incident.Event) error {
+func (w *watched) deliver(_ context.Context, e *incident.Event, _ func() bool) error {
 	defer w.lock()()
 	if w.unlucky() {
 		return errLost

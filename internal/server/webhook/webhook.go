@@ -78,8 +78,23 @@ type Payload struct {
 	Data      incident.Incident  `json:"data"`
 }
 
-// Deliver makes one attempt.
-func (s *Sender) Deliver(ctx context.Context, e *incident.Event) error {
+var errOutdated = errors.New("this node stalled before the post was sent")
+
+// lateBody is read only once there is a connection, which is the last moment at which a post can be held back.
+type lateBody struct {
+	io.ReadCloser
+	current func() bool
+}
+
+func (b lateBody) Read(p []byte) (int, error) {
+	if !b.current() {
+		return 0, errOutdated
+	}
+	return b.ReadCloser.Read(p)
+}
+
+// Deliver makes one attempt. It sends no event unless that is still current when the receiver has been reached.
+func (s *Sender) Deliver(ctx context.Context, e *incident.Event, current func() bool) error {
 	body, err := json.Marshal(Payload{e.Type, time.UnixMilli(e.At).UTC(), e.Incident})
 	if err != nil {
 		return err
@@ -95,6 +110,7 @@ func (s *Sender) Deliver(ctx context.Context, e *incident.Event) error {
 	if err != nil {
 		return withoutURL(err)
 	}
+	request.Body = lateBody{request.Body, current}
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set(standard.HeaderWebhookID, e.ID)
 	request.Header.Set(standard.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))

@@ -23,7 +23,7 @@ func deliver(t *testing.T, url string) error {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return sender.Deliver(t.Context(), event)
+	return sender.Deliver(t.Context(), event, func() bool { return true })
 }
 
 func TestEitherSecretVerifiesAPostDuringARotation(t *testing.T) {
@@ -90,5 +90,21 @@ func TestAnAnswerCanPauseAllPosts(t *testing.T) {
 		if err == nil || pause != c.pause {
 			t.Errorf("%+v: %v, with a pause of %v", c, err, pause)
 		}
+	}
+}
+
+func TestAnEventThatIsOutdatedOnceTheReceiverIsReachedIsNotSent(t *testing.T) {
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if body, _ := io.ReadAll(r.Body); len(body) > 0 {
+			t.Errorf("the receiver got %s", body)
+		}
+	}))
+	defer receiver.Close()
+	sender, err := New(receiver.URL, []string{"secret"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if sender.Deliver(t.Context(), event, func() bool { return false }) == nil {
+		t.Error("it counts as delivered")
 	}
 }
