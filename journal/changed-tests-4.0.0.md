@@ -222,6 +222,7 @@ Independent tests of the fixes read these changes too.
 | The tests of each release's data | They wait for the relay's watermark after every fixture with earlier rules | The contract allows it, but a watermark that fell back in the conversion and recovered would pass |
 | The mute property test | It demands 90% right in place of 75%, and lets any true cause be blamed on a borderline ticket | Stricter on the whole |
 | `TestACohortIsFoundIfOnlyWhatItsMembersSendFails` | Its scene went from one sender to two | Looser, so the old scene is back beside the new one |
+| `TestAGatewaysFailureDelaysOnlyTheRoomsOfItsSessions` | While its edge hangs, other rooms with a silent session may be 3 s further behind. The old limit holds once that edge is killed | Looser, as two promises [conflict](right-before-quick.md#a-straggler-at-a-hung-gateway) there. The old limit during the hang is beside it, as a test that is expected to fail |
 
 ## A last reading of the fault harness
 

@@ -6,7 +6,9 @@
 
 **Cause.** A node kept on its disk only the gateways that already hung, so nobody knew where else to knock.
 
-**Fix.** It keeps the ports of all gateways, and after a start it knocks at those that do not signal. It forgets them once a node that has run for longer answers. That node may have heard their goodbyes, and the address of an edge that was retired would else count as hung after every rolling restart.
+**Fix.** It keeps the ports of all gateways, and after a start it knocks at those that do not signal. It forgets them once a node answers that has run since they were written. That node may have heard their goodbyes, and the address of an edge that was retired would else count as hung after every rolling restart.
+
+**What failed.** At first any node that had started earlier would do. An independent test started a node with an empty disk first, and the others forgot the hung edge on its word.
 
 **Tests.** `TestAHangThatBeginsWhileAllNodesAreDownIsNoticed` and `TestANodeThatSleptThroughAGoodbyeTakesItForNoHang` in `internal/cluster/wayin`.
 

@@ -10,8 +10,10 @@
 
 **Fix.** The nodes already knock at a gateway that has stopped signalling, and one that has lost them says so in its answer. While one does, the sessions that no gateway has spoken for go by a clock that stands. It lapses as a gateway's does, so the five minutes hold.
 
+**What failed.** An independent test found two gaps. A node that restarted during the cut was told only of ports that hang, and so ended the wait on the shards that it led. And an edge that restarted during its cut no longer said that it was cut off. Nodes now pass such ports on, and an edge says so once it has waited 3 s to join: `TestANodeThatStartsDuringACutLearnsOfIt` and `TestAnEdgeThatHasLongWaitedToJoinSaysThatItIsCutOff`.
+
 **Tests.** `TestANewcomerAtAGatewayThatHasLostTheNodesIsNotLate` and the seeded `TestNewcomersThatStayWithCutOffGatewaysAreNotLateOnAnyCopy` in `internal/cluster/shard`, and `TestEveryNodeLearnsThatAGatewayHasLostThem` in `internal/cluster/wayin`.
 
 **Cost.** During such a cut, any room with a session that was just registered and never comes waits up to two minutes longer: `TestACutOffGatewayDelaysNoRoomWithASessionThatNeverComes` is expected to fail. A shard's state has one more clock meanwhile.
 
-**What is left.** The nodes need about 5 s to find the cut. A session that was registered over an allowance before it joins is not covered. Nor is a gateway that is dead or out of the nodes' reach, which [is a conflict of two promises](../right-before-quick.md#a-newcomer-at-a-gateway-that-has-failed).
+**What is left.** The nodes need about 5 s to find the cut. A session that was registered over an allowance before it joins is not covered, as a lane that has been idle for so long is summed up on the shard's own clock: `TestANewcomerThatWasRegisteredLongAheadIsNotLateAtACutOffGateway` is expected to fail. Nor is a gateway that is dead or out of the nodes' reach, which [is a conflict of two promises](../right-before-quick.md#a-newcomer-at-a-gateway-that-has-failed).

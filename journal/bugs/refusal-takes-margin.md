@@ -6,8 +6,10 @@
 
 **Cause.** A session that is being heard gets no margin, and a gateway that named it as waiting counted as hearing it.
 
-**Fix.** Only reports end the margin. A refusal is dated just before the tick, [as a connection is](introduced-client-late.md). So is a repeated registration, which had the same fault: an app that comes back often asks for a new token first.
+**Fix.** A session keeps its margin until it delivers. A refusal is dated just before the tick, [as a connection is](introduced-client-late.md). So is a repeated registration, which had the same fault: an app that comes back often asks for a new token first.
 
-**Test.** `TestAStragglerKeepsItsMarginUntilItDelivers` in `internal/cluster/shard`.
+**A second way.** Another independent test had the straggler repeat its failed post of one report, and send the rest half a second later. That first report ended the margin for the others. What known hangs add is now taken from nobody, as that is time in which the service was out of reach.
 
-**Cost.** None. The entries of earlier releases are replayed as before, so that no watermark goes back in an upgrade.
+**Tests.** `TestAStragglerKeepsItsMarginUntilItDelivers` and `TestAStragglerKeepsWhatHungGatewaysCostItWhileItDeliversItsBacklog` in `internal/cluster/shard`.
+
+**Cost.** While gateways hang, a client that stays in touch and withholds a report holds its room as long as a silent one does. The entries of earlier releases are replayed as before, so that no watermark goes back in an upgrade.

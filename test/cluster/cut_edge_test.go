@@ -10,26 +10,40 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/watermark"
+	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/tools/launch"
 )
 
+// The edges of failGateways.
+const hungEdge, healthyEdge, stoppedEdge, restartedEdge, idleEdge = 0, 1, 2, 3, 4
+
+var fiveEdges = launch.Config{Nodes: 1, Edges: 5, NodeFlags: []string{"--shards=1", "--lateness=1h"}}
+
+// marginForOneHung, in ms, is what Anna gets beyond her allowance, as she could be waiting at the edge that hangs.
+const shortAllowance, marginForOneHung = 3000, 12_000
+
+type failedGateways struct {
+	*cluster
+	rooms map[int]*room
+	over  *room
+	cut   int64
+}
+
 // To the nodes, an edge that hangs is one that is cut off. Anna has a session in each room, and has fallen silent in all.
 // The allowance starts long and is cut once the faults are in place, so that the test races with nothing.
-func TestAGatewaysFailureDelaysOnlyTheRoomsOfItsSessions(t *testing.T) {
-	const hung, healthy, stopped, restarted, idle = 0, 1, 2, 3, 4
-	c := start(t, launch.Config{Nodes: 1, Edges: 5, NodeFlags: []string{"--shards=1", "--lateness=1h"}})
-	rooms := map[int]*room{}
-	for _, edge := range []int{hung, healthy, stopped, restarted} {
+func failGateways(c *cluster) *failedGateways {
+	t, f := c.t, &failedGateways{cluster: c, rooms: map[int]*room{}}
+	for _, edge := range []int{hungEdge, healthyEdge, stoppedEdge, restartedEdge} {
 		c.Client = c.at(c.Edges[edge].URL)
-		rooms[edge] = c.openRoom(fmt.Sprint("on-", edge), 3)
-		rooms[edge].sendAll(freezeAt - 10)
+		f.rooms[edge] = c.openRoom(fmt.Sprint("on-", edge), 3)
+		f.rooms[edge].sendAll(freezeAt - 10)
 	}
 	c.Client = c.at(c.Nodes[0].URL)
 	// Nobody owes this room anything, so its watermark is what the clock allows.
-	over := c.openRoom("over", 3)
-	over.sendAll(roomSeconds)
+	f.over = c.openRoom("over", 3)
+	f.over.sendAll(roomSeconds)
 
-	check(t, c.Signal(1+hung, syscall.SIGSTOP))
+	check(t, c.Signal(1+hungEdge, syscall.SIGSTOP))
 	const ticksToBeSure = 16 // four seconds, so that another edge's hiccup cannot pass for it
 	before := c.pauses("gateway_missing")
 	eventually(t, "the shard to miss the edge", func() error {
@@ -38,36 +52,54 @@ func TestAGatewaysFailureDelaysOnlyTheRoomsOfItsSessions(t *testing.T) {
 		}
 		return nil
 	})
-	c.Kill(1 + idle)
-	c.Terminate(1 + stopped)
-	c.Kill(1 + restarted)
-	check(t, c.Restart(1+restarted))
-	cut := time.Now().UnixMilli()
-	check(t, c.Change(t.Context(), "/v1/settings", url.Values{"lateness_ms": {"3000"}}))
+	c.Kill(1 + idleEdge)
+	c.Terminate(1 + stoppedEdge)
+	c.Kill(1 + restartedEdge)
+	check(t, c.Restart(1+restartedEdge))
+	f.cut = time.Now().UnixMilli()
+	check(t, c.Change(t.Context(), "/v1/settings", url.Values{"lateness_ms": {fmt.Sprint(shortAllowance)}}))
+	return f
+}
 
-	othersCatchUp := func(to, within int64) {
-		for _, edge := range []int{healthy, stopped, restarted} {
-			eventually(t, "the watermark of "+rooms[edge].id, func() error {
-				clocks := max(over.verdictAt(c.Client).Watermark-within, to)
-				if v := rooms[edge].verdictAt(c.Client); v.Watermark < clocks || v.Status != verdict.Final {
-					return fmt.Errorf("it is %d ms behind the clock's, and the verdict is %s", clocks-v.Watermark, v.Status)
-				}
-				return nil
-			})
+// othersLag fails unless the rooms of the other edges are final, have passed a time, and are within some ms of the clock's watermark.
+func (f *failedGateways) othersLag(passed, within int64) error {
+	for _, edge := range []int{healthyEdge, stoppedEdge, restartedEdge} {
+		clocks := max(f.over.verdictAt(f.Client).Watermark-within, passed)
+		if v := f.rooms[edge].verdictAt(f.Client); v.Watermark < clocks || v.Status != verdict.Final {
+			return fmt.Errorf("%s is %d ms behind the clock's watermark, and its verdict is %s", f.rooms[edge].id, clocks-v.Watermark, v.Status)
 		}
 	}
-	// Anna could be waiting at the edge that hangs, so she gets 12 s beyond her allowance. Once it refuses, she cannot.
-	const marginForOneHung = 12_000
-	othersCatchUp(0, 3000+marginForOneHung-watermark.Lag)
-	c.Kill(1 + hung)
-	othersCatchUp(cut, 0)
+	return nil
+}
+
+func TestAGatewaysFailureDelaysOnlyTheRoomsOfItsSessions(t *testing.T) {
+	f := failGateways(start(t, fiveEdges))
+	eventually(t, "the other rooms", func() error { return f.othersLag(0, shortAllowance+marginForOneHung-watermark.Lag) })
+	f.Kill(1 + hungEdge)
+	eventually(t, "the other rooms", func() error { return f.othersLag(f.cut, 0) })
 	// That took over four allowances.
-	held := rooms[hung]
-	if v := held.verdictAt(c.Client); v.Status != verdict.Provisional {
+	held := f.rooms[hungEdge]
+	if v := held.verdictAt(f.Client); v.Status != verdict.Provisional {
 		t.Errorf("while its edge is out of reach, the verdict is %s: %s", v.Status, v.Sentence)
 	}
 	held.send(anna, freezeAt-10, roomSeconds)
 	held.final()
+}
+
+// This demands while the edge still hangs what the test above demands once it is dead.
+func TestAnEdgeThatHangsDelaysOnlyTheRoomsOfItsSessions(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expect(t, "while the edge hangs, on-") {
+		return
+	}
+	config := fiveEdges
+	config.Binary, config.Dir = binary(), t.TempDir()
+	f := failGateways(resume(t, config))
+	defer f.Kill(1 + hungEdge)
+	eventually(t, "the other rooms", func() error { return f.othersLag(f.cut, marginForOneHung) })
+	if err := f.othersLag(f.cut, 0); err != nil {
+		t.Errorf("while the edge hangs, %v", err)
+	}
 }
 
 // pauses returns the first node's count of the ticks at which the allowance stood for a reason.

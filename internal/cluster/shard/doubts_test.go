@@ -76,6 +76,21 @@ func TestGatewaysThatHaveLongHungWidenTheMarginOfAnyAllowance(t *testing.T) {
 	}
 }
 
+func TestAStragglerKeepsWhatHungGatewaysCostItWhileItDeliversItsBacklog(t *testing.T) {
+	v := newOneViewer(t, 30_000, 60_000)
+	v.wait(5)
+	v.deliver("a", 5)
+	v.shards[0].do(command.KindDoubts, &watermark.Doubts{Hung: 1})
+	v.wait(37)
+	for range 3 {
+		v.deliver("a", 1)
+		v.wait(1)
+	}
+	if late := v.lateAfterBacklog("a"); late > 0 {
+		t.Errorf("%d reports are late", late)
+	}
+}
+
 // The count falls, as the hangs have ended or a new leader has yet to knock.
 func TestTheMarginOutlastsTheHangsForAClientThatIsStillOnItsWay(t *testing.T) {
 	v := newOneViewer(t, 20_000, 60_000)

@@ -6,6 +6,7 @@ import (
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane/watermark"
 	"example.com/freezeframe/internal/lib/knownbug"
+	"example.com/freezeframe/report"
 )
 
 // newcomerInACut has the viewer join as gateway a loses the nodes, which come to have some doubts 5 s later. It returns after a time.
@@ -45,6 +46,23 @@ func TestANewcomerWhoseOnlyGatewayDoesNotAnswerIsNotLate(t *testing.T) {
 		if late := newcomerInACut(t, doubts, 100).lateAfterTheCut(); late > 0 {
 			t.Errorf("with %+v, %d reports are late", doubts, late)
 		}
+	}
+}
+
+// A lane that has not changed for an allowance is summed up on the shard's own clock.
+func TestANewcomerThatWasRegisteredLongAheadIsNotLateAtACutOffGateway(t *testing.T) {
+	if knownbug.Expect(t, "reports are late") {
+		return
+	}
+	v := newOneViewer(t, 20_000, 60_000)
+	v.joined = v.now + 40_000
+	v.at = v.register("room", report.Session{ID: "ahead", Participant: "u-2", JoinedAt: v.joined})
+	v.wait(40)
+	delete(v.up, "a")
+	v.shards[0].do(command.KindDoubts, &watermark.Doubts{CutOff: true})
+	v.wait(60)
+	if late := v.lateAfterTheCut(); late > 0 {
+		t.Errorf("%d reports are late", late)
 	}
 }
 

@@ -128,7 +128,7 @@ type model struct {
 	rescued int
 	// refusal is what an overloaded gateway says of itself.
 	refusal watermark.Condition
-	// homebound says that a newcomer stays with its first gateway though that is cut off, and that the nodes' knocks reach it.
+	// homebound says that a newcomer stays with its first gateway though that is cut off.
 	homebound bool
 	wideParts
 }
@@ -220,7 +220,7 @@ func (m *model) tick(s *rigShard) {
 }
 
 func (m *model) findsCutOff() bool {
-	return m.homebound && slices.ContainsFunc(m.gateways[:], func(g *modelGateway) bool { return g.fault == cutOff && m.now-g.since >= 5000 })
+	return slices.ContainsFunc(m.gateways[:], func(g *modelGateway) bool { return g.fault == cutOff && m.now-g.since >= 5000 })
 }
 
 func (m *model) beat(g *modelGateway, s *rigShard) {

@@ -52,7 +52,7 @@ func (p *port) knockIsDue(now time.Time) bool {
 	return p.found == Answers || now.Sub(p.knocked) >= knockEvery
 }
 
-// hang is what a node passes on about a port at which it has knocked in vain.
+// hang is what a node passes on about a port that hangs, or whose gateway is cut off.
 type hang struct {
 	URL string `cbor:"1,keyasint"`
 	// Age is how many ms ago the gateway was missed.
@@ -68,11 +68,11 @@ func (w *Watch) notePort(s *signal, now time.Time) {
 	w.ports[s.Gateway] = &port{url: s.URL, heard: now}
 }
 
-// hangs returns the gateways that hang, by their names.
+// hangs returns the gateways that hang or are cut off, by their names.
 func (w *Watch) hangs(now time.Time) map[string]hang {
 	found := map[string]hang{}
 	for name, p := range w.ports {
-		if p.found == Hangs {
+		if p.found == Hangs || p.found == CutOff {
 			found[name] = hang{p.url, ageOf(p.missed, now)}
 		}
 	}
@@ -98,7 +98,7 @@ func (w *Watch) recall(urls map[string]string) {
 	}
 }
 
-// dropRecalled leaves those to a node that started earlier. It may have heard their goodbyes, and will tell of any that hangs.
+// dropRecalled leaves those to a node that has run since they were stored. It may have heard their goodbyes, and will tell of any that has failed.
 func (w *Watch) dropRecalled() {
 	maps.DeleteFunc(w.ports, func(_ string, p *port) bool { return p.recalled })
 }
@@ -150,9 +150,9 @@ func (w *Watch) knock(ctx context.Context, knocking *sync.WaitGroup, try func(co
 func (w *Watch) Doubts() watermark.Doubts {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	doubts := watermark.Doubts{Hushed: w.hushed() && w.gatewayServes(), Hung: min(len(w.hangs(time.Now())), watermark.MostHung)}
+	found := map[Finding]int{}
 	for _, p := range w.ports {
-		doubts.CutOff = doubts.CutOff || p.found == CutOff
+		found[p.found]++
 	}
-	return doubts
+	return watermark.Doubts{Hushed: w.hushed() && w.gatewayServes(), Hung: min(found[Hangs], watermark.MostHung), CutOff: found[CutOff] > 0}
 }

@@ -146,21 +146,38 @@ func TestEveryNodeLearnsThatAGatewayHasLostThem(t *testing.T) {
 	}
 }
 
+func TestANodeThatStartsDuringACutLearnsOfIt(t *testing.T) {
+	for _, disk := range []string{"node0", "empty"} {
+		inCluster(t, 3, func(c *cluster) {
+			c.startEdge("a", busy)
+			time.Sleep(10 * time.Second)
+			c.stranded.Store("a", true)
+			time.Sleep(10 * time.Second)
+			c.kill("node0")
+			time.Sleep(4 * time.Second)
+			c.start("node0", idle, wayin.NewWatch(filepath.Join(c.dir, disk)))
+			c.wantDoubts(watermark.Doubts{CutOff: true}, 3*time.Second, "after a start on the disk "+disk)
+		})
+	}
+}
+
 func TestAHangThatBeginsWhileAllNodesAreDownIsNoticed(t *testing.T) {
-	inCluster(t, 3, func(c *cluster) {
-		c.startEdge("a", busy)
-		c.startEdge("b", busy)
-		c.wantDoubts(watermark.Doubts{}, 10*time.Second, "with no fault")
-		c.kill(c.nodes...)
-		c.freeze("a")
-		time.Sleep(time.Hour)
-		for _, node := range c.nodes {
-			c.start(node, idle, wayin.NewWatch(filepath.Join(c.dir, node)))
-			time.Sleep(time.Second)
-		}
-		c.wantDoubts(watermark.Doubts{Hung: 1}, 5*time.Second, "after the outage")
-		c.wantDoubts(watermark.Doubts{}, 11*time.Minute, "long after it")
-	})
+	for _, firstDisk := range []string{"node0", "empty"} {
+		inCluster(t, 3, func(c *cluster) {
+			c.startEdge("a", busy)
+			c.startEdge("b", busy)
+			c.wantDoubts(watermark.Doubts{}, 10*time.Second, "with no fault")
+			c.kill(c.nodes...)
+			c.freeze("a")
+			time.Sleep(time.Hour)
+			for i, disk := range []string{firstDisk, "node1", "node2"} {
+				c.start(c.nodes[i], idle, wayin.NewWatch(filepath.Join(c.dir, disk)))
+				time.Sleep(time.Second)
+			}
+			c.wantDoubts(watermark.Doubts{Hung: 1}, 7*time.Second, "after the outage, with the first node on the disk "+firstDisk)
+			c.wantDoubts(watermark.Doubts{}, 11*time.Minute, "long after it")
+		})
+	}
 }
 
 func TestANodeThatSleptThroughAGoodbyeTakesItForNoHang(t *testing.T) {

@@ -58,7 +58,7 @@ type answer struct {
 	Ages map[event]int64 `cbor:"1,keyasint,omitempty"`
 	// Others is nil unless it was asked for, and the node has run for long enough to know.
 	Others *[]Other `cbor:"2,keyasint,omitempty"`
-	// Hangs has the gateways at which the node knocks in vain, by their names.
+	// Hangs has the gateways that the node finds hung or cut off, by their names.
 	Hangs map[string]hang `cbor:"3,keyasint,omitempty"`
 	// Uptime is for how many ms the node has run.
 	Uptime int64 `cbor:"4,keyasint,omitempty"`
@@ -78,6 +78,8 @@ type Watch struct {
 	rounds int
 	others map[string]other
 	ports  map[string]*port
+	// stored is when the ports that this node has recalled were written to its disk.
+	stored time.Time
 }
 
 type other struct {
@@ -90,7 +92,9 @@ type other struct {
 // so that after a restart of everything no allowance runs before one is back. A file beside it has where to knock for gateways that hang.
 func NewWatch(path string) *Watch {
 	w := &Watch{memo: memo{path: path}, hung: hungFile{path: path + ".hung"}, started: time.Now(), rounds: 1, others: map[string]other{}, ports: map[string]*port{}}
-	w.suspect(w.hung.load())
+	hangs, stored := w.hung.load()
+	w.stored = stored
+	w.suspect(hangs, stored)
 	w.recall(w.hung.URLs)
 	if w.memo.load() {
 		w.AwaitEdges()
@@ -157,7 +161,7 @@ func ageOf(at, now time.Time) int64 { return now.Sub(at).Milliseconds() + 1 }
 func (w *Watch) learn(a *answer, sent time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if time.Duration(a.Uptime)*time.Millisecond > time.Since(w.started) {
+	if time.Duration(a.Uptime)*time.Millisecond >= time.Since(w.stored).Truncate(time.Millisecond) {
 		w.dropRecalled()
 	}
 	w.suspect(a.Hangs, sent)

@@ -179,8 +179,8 @@ func (k *Timekeeper) Apply(t Tick) {
 	k.Horizon = max(k.Horizon, k.Outages.Bound(t.Now-Lag))
 	k.endWaitsOfRooms()
 
-	hung := k.countHung()
-	k.Lateness, k.Margin, k.advice = t.Lateness, max(t.Margin, marginFor(hung)), nil
+	k.noteHung()
+	k.Lateness, k.Margin, k.advice = t.Lateness, max(t.Margin, k.hungMargin()), nil
 	if k.Lapsing == nil && !t.Earlier {
 		k.Lapsing = &k.ownClock().Lapsing
 	}

@@ -8,7 +8,8 @@ package watermark
 // While more hang than the margin covers, it grows to cover them all. That delays rooms which have no session there,
 // if one of theirs is silent. Nothing tells those rooms from the straggler's, and a right answer comes before a quick one.
 //
-// A session that is being heard is not stuck anywhere, and gets none.
+// A session that is being heard is not stuck anywhere. It keeps only what gateways that are known to hang may have cost it,
+// as its backlog can take several deliveries.
 
 const (
 	// longestMargin, in ms, is the 10 s for which our clients wait for a gateway's first answer, and 2 s for the next try.
@@ -22,30 +23,31 @@ const (
 // Margin returns how much longer than an allowance a silent session is waited for. Both are in ms.
 func Margin(lateness int64) int64 { return min(lateness/marginShare, longestMargin) }
 
-// marginFor returns what a client can lose at so many hung gateways. That does not depend on its allowance.
-func marginFor(hung int) int64 { return int64(hung) * longestMargin }
-
-// countHung notes how many gateways hang at a tick, and returns how many a client that is still on its way can have met.
-// One that was at the first of them when the hangs ended may go on to all the others. The shard remembers that itself, so a new leader need not.
-func (k *Timekeeper) countHung() (met int) {
-	for i := range k.HungUntil {
-		if i < k.Doubts.Hung {
-			k.HungUntil[i] = k.Ran + int64(i+1)*longestMargin
-		}
-		if k.Ran < k.HungUntil[i] {
-			met = i + 1
-		}
+// noteHung notes how many gateways hang at a tick. A client that was at the first of them when the hangs ended
+// may go on to all the others. The shard remembers that itself, so a new leader need not.
+func (k *Timekeeper) noteHung() {
+	for i := range min(k.Doubts.Hung, MostHung) {
+		k.HungUntil[i] = k.Ran + int64(i+1)*longestMargin
 	}
-	return met
 }
 
-// marginOf returns how much of a clock's run since its overdue time lies beyond the allowance. That is the whole margin,
-// except after the allowance was raised. The overdue time then stands still until the clock has run for the longer time.
+// hungMargin returns what a client that is still on its way can have lost at hung gateways. That does not depend on its allowance.
+func (k *Timekeeper) hungMargin() (lost int64) {
+	for i, until := range k.HungUntil {
+		if k.Ran < until {
+			lost = int64(i+1) * longestMargin
+		}
+	}
+	return lost
+}
+
+// marginOf returns how much of a clock's run since its overdue time a session that is heard does not get. That is the margin beyond
+// the hungMargin, except after the allowance was raised. The overdue time then stands still until the clock has run for the longer time.
 func (k *Timekeeper) marginOf(served int64) int64 {
 	if k.replaysEarlier() {
 		return k.Margin
 	}
-	return min(max(served-k.Lateness, 0), k.Margin)
+	return max(min(served-k.Lateness, k.Margin)-k.hungMargin(), 0)
 }
 
 // Margin is the part of the wait on the shard's own clock that a session does not get while it is heard.

@@ -35,6 +35,17 @@ type contact interface {
 	Others() (others []wayin.Other, known bool)
 }
 
+// joining is the contact of a process that has yet to join. An edge that cannot join soon is cut off, but a node may only be reading its disk.
+type joining struct {
+	edge  bool
+	since time.Time
+}
+
+const joinsWithin = 3 * time.Second
+
+func (j joining) CutOff() bool                  { return j.edge && time.Since(j.since) >= joinsWithin }
+func (j joining) Others() ([]wayin.Other, bool) { return nil, false }
+
 // cut is what a gateway knows and tells of a cut between it and the nodes.
 type cut struct {
 	gateway  string

@@ -45,6 +45,20 @@ func TestAKnockFindsAGatewayCutOffOnlyOnItsOwnWord(t *testing.T) {
 	}
 }
 
+func TestAnEdgeThatHasLongWaitedToJoinSaysThatItIsCutOff(t *testing.T) {
+	for waited, want := range map[time.Duration]wayin.Finding{-time.Hour: wayin.Answers, joinsWithin: wayin.CutOff} {
+		socket, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		stop := (&gateway{Config: Config{Edge: true}}).serveWaiting(socket, time.Now().Add(-waited))
+		if got := knock(t.Context(), wayin.Other{Gateway: nameAt(socket.Addr()), URL: "http://" + socket.Addr().String()}); got != want {
+			t.Errorf("after %v a knock finds %d, want %d", waited, got, want)
+		}
+		stop()
+	}
+}
+
 func TestACutIsSharedIfMostGatewaysAreCutOffAndNoneIsReady(t *testing.T) {
 	for states, want := range map[string]bool{
 		"": true, "c": true, "mm": true, "ccx": true, "cs": true,

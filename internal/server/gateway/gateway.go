@@ -65,7 +65,7 @@ func Run(ctx context.Context, config Config, join Join) error {
 		return err
 	}
 	address := socket.Addr().String()
-	stopWaiting := f.serveWaiting(socket)
+	stopWaiting := f.serveWaiting(socket, time.Now())
 	member, err := join(ctx, f.secrets, f.api.Audit)
 	stopWaiting()
 	switch {
@@ -126,9 +126,10 @@ func prepare(config Config) (*gateway, error) {
 	return f, nil
 }
 
-func (f *gateway) serveWaiting(socket net.Listener) (stop func()) {
+func (f *gateway) serveWaiting(socket net.Listener, since time.Time) (stop func()) {
+	cut := &cut{gateway: nameAt(socket.Addr()), contact: joining{edge: f.Edge, since: since}}
 	server := &http.Server{
-		Handler: httpapi.Waiting(f.api, f.Founder), ReadTimeout: drainLimit, WriteTimeout: drainLimit,
+		Handler: cut.tell(httpapi.Waiting(f.api, f.Founder)), ReadTimeout: drainLimit, WriteTimeout: drainLimit,
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	server.SetKeepAlivesEnabled(false)
@@ -147,9 +148,14 @@ func (f *gateway) serveWaiting(socket net.Listener) (stop func()) {
 	}
 }
 
-func (f *gateway) serve(ctx context.Context, socket net.Listener, member *node.Node) error {
+// nameAt returns the name of the gateway that listens at an address of this machine.
+func nameAt(address net.Addr) string {
 	host, _ := os.Hostname() // the address alone is the same on every machine that listens on all interfaces
-	name := host + "/" + socket.Addr().String()
+	return host + "/" + address.String()
+}
+
+func (f *gateway) serve(ctx context.Context, socket net.Listener, member *node.Node) error {
+	name := nameAt(socket.Addr())
 	nodes := member.Route.Addresses
 	url := privateURL(socket.Addr(), f.tls != nil, nodes())
 	link := hub.NewLink(member.Route, member.Peers)
