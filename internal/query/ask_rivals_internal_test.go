@@ -48,3 +48,13 @@ func TestACopyThatMayBeBehindRulesOutNoIDOfAnotherForm(t *testing.T) {
 		t.Errorf("the rivals are %v", ids)
 	}
 }
+
+// A look-up needs the majority of the word's shard. Yet "I was in meeting room Apollo" has the same form, and must have one.
+func TestAWordThatFollowsRoomInPassingNeedsNoLookUp(t *testing.T) {
+	if knownbug.Expect(t, "the rivals are") {
+		return
+	}
+	if ids := rivalsBesideAStaleCopy(t, "I used the meeting room TV."); slices.Contains(ids, "TV") {
+		t.Errorf("the rivals are %v", ids)
+	}
+}

@@ -225,6 +225,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [A reload left a ticket with "No episode" though another reading had one](reload-keeps-reading.md).
 - [A relay's incident counted more viewers than there were](incident-counts-reports.md).
 - [A webhook heard `opened` after `ended`](webhook-out-of-order.md).
+- ["The meeting room TV" gets a mail refused while another shard is down](room-in-passing.md).
 - [A choice that was typed as a ticket was asked back again](choice-in-an-unread-zone.md).
 - [A degree or a weekday beside a name cost a question](degree-after-a-name.md).
 - [Others' cameras that were off counted as lost](cameras-off-count-as-lost.md).
