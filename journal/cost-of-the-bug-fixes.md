@@ -33,3 +33,21 @@ The same command, again three times each in turn. Every report was acknowledged,
 | undecided, of 2,084 tickets | 365, 361, 358 | 361, 356, 367 |
 
 The median CPU is 6% higher, within the earlier commit's range. Timelines take a third longer, and a right verdict comes 0.2 s later, in every run.
+
+## Up to `c1603f18`
+
+The same command, three times each in turn. Every report was acknowledged, and no ticket was refused or wrong.
+
+| | `427a993f` | `c1603f18` |
+| --- | --- | --- |
+| server CPU a report, µs | 14.2, 12.8, 12.4 | 14.5, 13.2, 14.0 |
+| the edges' part of it | 5.7, 5.3, 5.2 | 6.4, 5.9, 6.2 |
+| server cores | 4.9, 4.4, 4.3 | 5.5, 5.0, 5.3 |
+| memory, GiB | 7.8, 7.4, 7.4 | 7.9, 7.7, 7.7 |
+| tickets' p99, ms | 30, 25, 24 | 30, 28, 31 |
+| timelines' median, ms | 28, 26, 26 | 41, 36, 37 |
+| acknowledgements' p99, s | 28, 28, 28 | 19, 19, 19 |
+| median time to the right verdict, s | 3.1, 2.9, 2.9 | 3.1, 2.9, 2.9 |
+| undecided, of 2,084 tickets | 353, 362, 347 | 360, 371, 363 |
+
+The median CPU a report is 9% higher, and the cores for the same load 19%. The two differ because the later commit acknowledged 8% more reports within the measured 25 s. The rise is at the edges, and is likely that of [asking the time every 10 s](bugs/slewed-clock.md), which also brings acknowledgements sooner. Timelines take two fifths longer. The few fixes after this commit were not timed.
