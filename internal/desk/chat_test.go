@@ -260,6 +260,7 @@ func TestAChatThatGoesOnAfterItsNoteGetsASecondIfItsVerdictChanges(t *testing.T)
 	}{
 		"the time is corrected":     {"My video froze at 19:02.", 20 * time.Second, []string{"the relay", "the viewer"}},
 		"the complaint comes later": {"This is about the class at 19:02.", 20 * time.Minute, []string{"the relay", "the viewer"}},
+		"it opens with a question":  {"I have not seen a link for the class at 19:02.", 20 * time.Minute, []string{"the relay", "the viewer"}},
 		"another sitting begins":    {"My video froze at 19:02.", 6 * time.Minute, []string{"the relay"}},
 	} {
 		t.Run(name, func(t *testing.T) {

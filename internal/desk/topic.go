@@ -45,7 +45,7 @@ var (
 		`vídeo, imagen, sonido, pantalla, conexión, cámara`)
 	faults = "(?:" + stops + "|" + words(
 		`no, not, \pL+n.t, cannot, lost, los[ei]*, broke*, fail*, bad, poor, terrible, awful, unusable, problems?, issues?, trouble, went, gone`,
-		`kein*, nichts?, weg, schlecht*, störung*, probleme?`,
+		`kein*, nicht, weg, schlecht*, störung*, probleme?`,
 		`pas, plus, bloqu*, perdu*, problèmes?, mauvais*`,
 		`sin, perd*, problemas?, mal*`) + ")" //nolint:misspell // It is Spanish.
 	// stops are the faults that may tell of a call even if nothing says what they befell.
@@ -120,10 +120,6 @@ func topicOf(text string) topic {
 		unbought := ofOtherThings.ReplaceAllString(purchase.ReplaceAllString(clause, "$1"), " ")
 		ofACall := medium.MatchString(rest) || meeting.MatchString(unbought)
 		if symptom.MatchString(rest) || symptom.MatchString(clause) && ofACall || medium.MatchString(unbought) && fault.MatchString(unbought) {
-			return trouble
-		}
-		// Without a time, "I have not heard" is as likely to be of an answer to a mail.
-		if sense.MatchString(clause) && fault.MatchString(clause) && !affair.MatchString(clause) && givesTime(Message{Text: clause}) {
 			return trouble
 		}
 		mayBeTrouble = mayBeTrouble || stop.MatchString(rest) || meeting.MatchString(unbought) && fault.MatchString(unbought)

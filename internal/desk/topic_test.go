@@ -12,7 +12,6 @@ func TestTopics(t *testing.T) {
 			"The webinar that I paid for froze", "Bill froze in the middle of a sentence", "My premium subscription stream kept lagging", "Refund for the frozen class please",
 			"It froze on the pricing slide", "The class on tax froze", "Our VAT training froze twice", "I paid for a stream with no sound", "Video of the bank meeting went black",
 			"Das Webinar zur Abrechnung ruckelte", "Le cours sur la facturation a figé", "La clase de precios se congeló",
-			"I couldn't see the host at 21:32.\n\nAcme Ltd, VAT no. GB123456789", "Um 21:19 konnte ich nichts mehr sehen",
 		},
 		business: {
 			"I was charged twice at 20:14", "Problem with my invoice", "My payment for the webinar failed", "Please freeze my subscription",
@@ -26,6 +25,7 @@ func TestTopics(t *testing.T) {
 			"My account is frozen", "room 7731, 20:14", "How do I upload a video?", "Where is my flag?", "20:14に止まりました", "",
 			"I want a refund, the class at 20:14 was unusable", "Bill Gray, room 7731, 20:14", "room 7731, 20:14\n\nAnna Price\nBank of Ireland", "The paid webinar stopped at 20:14",
 			"I couldn't see the teacher. I would like a refund.", "The sound was distorted, so please refund me", "The video paused.\n\nAcme Ltd, VAT no. GB123456789",
+			"I couldn't see the host at 21:32.\n\nAcme Ltd, VAT no. GB123456789", "I haven't heard back about the class at 21:47",
 			"The teacher vanished at 21:19 and I want a refund", "At 21:19, everything was silent. I paid for this!",
 			"Ich konnte nichts mehr hören. Ich möchte eine Erstattung.", "Je n'entendais plus rien. Je voudrais un remboursement.", "No se oía nada. Quiero un reembolso.",
 		},

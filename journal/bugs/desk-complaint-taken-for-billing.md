@@ -18,3 +18,5 @@ An independent test of the help desks wrote "I couldn't see the teacher at 21:19
 
 Now the complaint need not be known. A ticket is not business if a clause or a sentence has no such word, and speaks of picture, sound, seeing or hearing, or gives a time and says more than that somebody was there. `TestTopics` has the cases.
 It costs a needless note on some billing tickets that give a time at which their writer was in a room.
+
+At first I also took "could not see" with a time for a certain complaint. A test of that fix opened a chat with "I have not seen a link for the webinar at 21:47", which then hid the real complaint that followed. Such words now get a note only if they lead to a verdict.
