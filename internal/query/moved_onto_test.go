@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/query/offline"
@@ -17,6 +18,10 @@ type move struct {
 	// lost is how many of 50 packets the relay drops, and booked says that a sender there hears of it.
 	lost   int64
 	booked bool
+	// early says that the loss begins in the last report from the old relay.
+	early bool
+	// connection is what every report says of it.
+	connection report.Connection
 }
 
 func (m move) addRoom(rooms *offline.Rooms, room string, people int, onBad func(person int, second int64) bool) {
@@ -29,11 +34,12 @@ func (m move) addRoom(rooms *offline.Rooms, room string, people int, onBad func(
 				Seq: second, T: end, Relay: "good", RTT: report.N(30 + second%5), Last: report.FlagIf(second == 134),
 				Clock: []report.Exchange{{Sent: end - 20, Server: end - 10, Received: end}},
 			}
+			r.Connection = m.connection
 			if onBad(i, second) {
 				r.Relay, r.RTT = "bad", report.N(230+second%5) // It is also further away.
 			}
 			var lost int64
-			if failing && (onBad(i, second) || onBad(0, second)) && (i > 0 || m.booked) {
+			if failing && (onBad(i, second) || onBad(0, second) || m.early && onBad(i, second+1)) && (i > 0 || m.booked) {
 				lost = m.lost
 			}
 			switch {
@@ -49,16 +55,36 @@ func (m move) addRoom(rooms *offline.Rooms, room string, people int, onBad func(
 	}
 }
 
+// Nothing comes from the new relay, and no report says that the connection to it was made.
+func TestASlowReconnectionIsNotPutDownToTheNewRelay(t *testing.T) {
+	t.Parallel()
+	m, rooms := move{lost: 50}, offline.New(offline.Options{})
+	m.addRoom(rooms, "moving", 6, func(i int, second int64) bool { return i > 0 && second >= 55 })
+	if v := orPanic(rooms.Service().Verdict(t.Context(), "moving", person(1), clock.Span{From: at(30), To: at(100)}, query.Options{})); v.Culprit == "bad" {
+		t.Error(v.Sentence)
+	}
+}
+
+func TestViewersWhoLoseOnTheirNewRelayDoNotConvictTheOneThatTheyLeft(t *testing.T) {
+	t.Parallel()
+	m, rooms := move{lost: 30, early: true}, offline.New(offline.Options{})
+	m.addRoom(rooms, "moving", 6, func(i int, second int64) bool { return i > 0 && second >= 55 })
+	if v := orPanic(rooms.Service().Verdict(t.Context(), "moving", person(1), clock.Span{From: at(30), To: at(100)}, query.Options{})); v.Culprit != "bad" && v.Side != verdict.Inconclusive {
+		t.Error(v.Sentence)
+	}
+}
+
 func TestWhoeverMovesOntoAFailingRelayGetsThatRelay(t *testing.T) {
 	t.Parallel()
 	viewer, host := func(i int) bool { return i == 1 }, func(i int) bool { return i == 0 }
 	for name, m := range map[string]move{
 		"a viewer":                       {people: 5, moves: viewer, lost: 30},
-		"a viewer who then gets nothing": {people: 5, moves: viewer, lost: 50},
+		"a viewer who then gets nothing": {people: 5, moves: viewer, lost: 50, connection: report.Connected},
 		"the viewer of a call":           {people: 2, moves: viewer, lost: 30},
 		"the host":                       {people: 6, moves: host, lost: 30},
 		"a host who books the loss":      {people: 6, moves: host, lost: 30, booked: true},
 		"all the viewers":                {people: 6, moves: func(i int) bool { return i > 0 }, lost: 30},
+		"all the viewers, a second late": {people: 6, moves: func(i int) bool { return i > 0 }, lost: 30, early: true},
 		"the whole room":                 {people: 6, moves: func(int) bool { return true }, lost: 30, booked: true},
 	} {
 		rooms := offline.New(offline.Options{})

@@ -6,13 +6,14 @@
 
 **Cause.** A session's relay in an episode was always the one of its last report before it, on the assumption that whoever changes relay flees from a fault. The new relay was never a suspect.
 
-**Fix.** Whoever leaves within 2 s of an episode's start did not flee from it. If the episode goes on at the next relay for 10 s, or for 6 s of a working connection, it is an episode on that relay. The viewer and the sender are placed by both tests, and the witnesses by the first, as their summaries do not hold the state of the connection.
+**Fix.** If a viewer or a sender leaves within 2 s of an episode's start, and it goes on for over 6 s of a working connection to the next relay, it is an episode on that relay. Witnesses are still counted under the relay that they left, as their summaries do not hold the state of the connection. So they do not convict that one when the viewer has moved on.
 The relay's failure may then be older than the episode, and a longer round trip to the new relay is no queue.
 
 The test also showed that a ticket on the middle of a long episode doubted the relay if the sender's loss went on after the seconds that were read of the other rooms. Their failure was only cut off there, so that no longer counts.
 
-**Test.** `TestWhoeverMovesOntoAFailingRelayGetsThatRelay`.
+**Test.** `TestWhoeverMovesOntoAFailingRelayGetsThatRelay`, `TestViewersWhoLoseOnTheirNewRelayDoNotConvictTheOneThatTheyLeft` and `TestASlowReconnectionIsNotPutDownToTheNewRelay`.
 
 **Cost.** The move cost none of 4,407 verdicts on simulated relays that die, stop or are drained.
 
-**What failed, or is left.** An episode of under 6 s after a move is still put on the relay that was left, as a reconnection leaves the same reports.
+**What failed, or is left.** My first fix also moved anybody, witnesses included, whose episode went on for 10 s at the next relay, connected or not. A slow reconnection after a relay's death was then blamed on the healthy new relay or on the viewer, so that part is undone.
+An episode of up to 6 s after a move, or one in which the new connection is never seen to work, is still put on the relay that was left. A reconnection leaves the same reports.

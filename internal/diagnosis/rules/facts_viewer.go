@@ -30,6 +30,17 @@ func viewerLostPacketsFirst(f *facts) bool { return f.LossFirst }
 
 func viewerMoved(f *facts) bool { return f.Link.Moved }
 
+func viewerArrived(f *facts) bool { return f.Link.Arrived }
+
+// witnessesLeftBlamedRelay: witnesses are counted under the relay that they left, though they may have suffered on the next one.
+func witnessesLeftBlamedRelay(f *facts) bool { return f.turnout(f.found.Culprit).Moved > 0 }
+
+var ruleMovedTogether = rule{
+	name:     ruleBetweenRelays.name,
+	sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media} after they had moved from one relay to another.",
+	missing:  ruleBetweenRelays.missing,
+}
+
 func viewerLostOwnPackets(f *facts) bool { return f.self.LossExplains(f.HarmPercent) }
 
 func gotOtherSenders(f *facts) bool { return len(f.Intact) > 0 }

@@ -132,6 +132,7 @@ var viewersRelaySuspect = suspect{part: viewersRelay, marks: []mark{
 	{"packets-may-be-padding", ruleLinkClean, decoder, hidden(mayBePadding, not(deviceFellBehind))},
 	{"rooms-undated", ruleUnaligned, downlink, hidden(restsOnRoomsServed, withinClocksError, not(viewerQueued))},
 	{"relay-unnamed", ruleRelayUnnamed, ownLink | audienceLinks, hidden(noRelayNamed, unnamedRelayFits)},
+	{"witnesses-moved-too", ruleMovedTogether, localRelay, seen(viewerArrived, not(blamesViewersRelay), witnessesLeftBlamedRelay)},
 	{"later-relay-failed", ruleContested, anyRelay, seen(blamesSendersRelay, senderOnOtherRelay, laterRelayMayHaveFailed)},
 	{"lost-further-on", ruleLostMore, uplink, seen(lostMoreThanTheSender, anyOf(not(viewerQueued), senderOnOtherRelay))},
 }}

@@ -24,6 +24,7 @@ var viewerTable = slices.Concat(
 		{"undecodable", all{anyOf(playedTooSlowly, nothingDecoded), streamUndecodable}, either(sendersDevice, viewersDevice), ruleUndecodable},
 		{"no-picture-on-one-device", all{packetsGaveNoPicture, lostOtherSenders, peersGotThePicture}, blame(viewersDevice), ruleDecoder},
 		{"decoder", all{playedTooSlowly, not(crowdHit), anyOf(deviceFellBehind, not(otherRoomsConvictViewersRelay))}, blame(viewersDevice), ruleDecoder},
+		{"moved-onto-failing-relay", all{viewerArrived, otherRoomsConvictViewersRelay}, blame(viewersRelay), ruleRelayRooms},
 		{"own-line-among-many", all{troubleWasWidespread, not(severalHit), viewersOwnWayFailed, anyOf(lostTwiceTheSender, allOf(viewerLostOwnPackets, senderLostPackets))}, blame(viewersDownlink), ruleWidespread},
 	}}},
 	senderDevice, upstream,

@@ -238,11 +238,7 @@ func (j *judge) joinStints(a *attendance, stints []stint, first uint) {
 	a.selectors = m.selectors
 }
 
-// Whoever leaves a relay within LeftAtOnceMs of an episode's start did not flee from that episode. If it goes on at their
-// next relay for ReconnectMs, which is longer than a change of relay takes, it is an episode on that one.
-const LeftAtOnceMs, ReconnectMs = 2000, 10_000
-
-// locate returns the session's relay in the episode, when it was there, and whether it was on another at the end.
+// locate returns the session's relay as the episode began, when it was there, and whether it was on another at the end.
 func (j *judge) locate(presences []presence) (at uint32, stay Ticks, moved bool) {
 	type host struct {
 		relay uint32
@@ -263,10 +259,6 @@ func (j *judge) locate(presences []presence) (at uint32, stay Ticks, moved bool)
 	const lookBackMs = 1000
 	since := ^Ticks(0) << max(0, j.Core.First()-lookBackMs>>j.Ruler.Shift-j.Slack)
 	first := slices.MinFunc(hosts, func(a, b host) int { return (a.ticks & since).First() - (b.ticks & since).First() })
-	msOn := func(h host) int { return (h.ticks & j.Core).Len() << j.Ruler.Shift }
-	if most := slices.MaxFunc(hosts, func(a, b host) int { return msOn(a) - msOn(b) }); names[most.relay] != "" && msOn(first) <= LeftAtOnceMs && msOn(most) >= ReconnectMs {
-		first = most
-	}
 	return first.relay, first.ticks, slices.ContainsFunc(hosts, func(h host) bool { return names[h.relay] != "" && h.ticks > first.ticks })
 }
 
