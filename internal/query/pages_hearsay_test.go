@@ -101,3 +101,15 @@ func TestOneStuckListenerHidesNoFaultOfATelephone(t *testing.T) {
 		})
 	}
 }
+
+// Six listeners are on the relay that fails, and five on the other.
+func TestListenersWhoAreCutOffDenyNoMuteThatOthersHeardOf(t *testing.T) {
+	m := meeting{people: 12, senders: 1, seconds: 120, noCameras: true, muted: map[int]runs{0: {{40, 60}}}, downlink: map[int]runs{}}
+	for i := 1; i < m.people; i += 2 {
+		m.downlink[i] = runs{{30, 70}}
+	}
+	service := m.withTelephone(func(listener int, second int64) bool { return listener%2 == 0 && m.muted[0].has(second) })
+	if got := orPanic(service.Summary(t.Context(), "1", m.span())); got.AffectedPeople != 6 {
+		t.Errorf("the summary has %d hit", got.AffectedPeople)
+	}
+}

@@ -77,42 +77,65 @@ type hearers struct {
 	several spans
 	// suspect has the seconds that a mute might explain, in order.
 	suspect []hitSecond
-	// asked is the time of which informants have spoken.
-	asked spans
+	// asked is the time of which informants have spoken, by the relay that they were drawn from.
+	asked map[string]spans
 }
 
-// hitSecond names the relay on which most were hit, if they are enough to give all informants.
+// hitSecond names the two relays on which most were hit, if they are enough to give all informants. Otherwise it names "", which is all relays.
+// A relay that has failed passes on no news of a mute, so its viewers alone cannot deny one.
 type hitSecond struct {
 	clock.Span
-	relay string
+	relays []string
+}
+
+// nextRelay returns where informants on a second are still to be drawn from.
+func (h *hearers) nextRelay(second hitSecond) (relay string, open bool) {
+	spoken := 0
+	for _, asked := range h.asked {
+		if asked.Overlap(second.Span) > 0 {
+			spoken++
+		}
+	}
+	for _, relay := range second.relays {
+		if h.asked[relay].Overlap(second.Span) == 0 {
+			return relay, spoken < len(second.relays)
+		}
+	}
+	return "", false
 }
 
 // hearersOf sums up the series of one stream. A second in which one or two of many were hit is their own matter.
 func hearersOf(grid *window.Grid, all []window.Series) *hearers {
 	type sum struct {
-		watchedMs, hitMs, mostHitMs int64
-		relay                       string
-		mayBeMute                   bool
+		watchedMs, hitMs int64
+		mayBeMute        bool
+		// worst has the two relays on which most were hit, and worstMs how many.
+		worst   [2]string
+		worstMs [2]int64
 	}
 	sums := map[int64]sum{}
 	for _, series := range all {
 		for _, c := range series.Cells {
 			s, hitMs := sums[c.Step], c.HitMs+c.QuietMs
 			s.watchedMs, s.hitMs, s.mayBeMute = s.watchedMs+c.WatchedMs, s.hitMs+hitMs, s.mayBeMute || mayBeMute(c)
-			if hitMs >= severalMs && hitMs > s.mostHitMs {
-				s.relay, s.mostHitMs = series.Relay, hitMs
+			switch {
+			case hitMs < severalMs:
+			case hitMs > s.worstMs[0]:
+				s.worst, s.worstMs = [2]string{series.Relay, s.worst[0]}, [2]int64{hitMs, s.worstMs[0]}
+			case hitMs > s.worstMs[1]:
+				s.worst[1], s.worstMs[1] = series.Relay, hitMs
 			}
 			sums[c.Step] = s
 		}
 	}
-	h := &hearers{Stream: all[0].Stream}
+	h := &hearers{Stream: all[0].Stream, asked: map[string]spans{}}
 	for _, step := range slices.Sorted(maps.Keys(sums)) {
 		s, second := sums[step], secondOf(grid, window.Cell{Step: step})
 		if s.watchedMs >= leastSharedMs {
 			h.several = appendSpan(h.several, second)
 		}
 		if s.mayBeMute && (s.hitMs >= severalMs || 2*s.hitMs > s.watchedMs) {
-			h.suspect = append(h.suspect, hitSecond{second, s.relay})
+			h.suspect = append(h.suspect, hitSecond{second, s.worst[:1+one(s.worstMs[1] > 0)]})
 		}
 	}
 	return h
@@ -151,19 +174,22 @@ func (q *Search) learnHearsay(grid *window.Grid, all []window.Series) error {
 	audiences, inquiries := q.hearersOfUnheard(grid, all), 0
 	for _, h := range audiences {
 		for _, second := range h.suspect {
-			if h.asked.Overlap(second.Span) > 0 || inquiries == mostInquiries {
-				continue
-			}
-			inquiries++
-			found, err := q.informantsOn(h.Stream, second)
-			if err != nil {
-				return err
-			}
-			h.asked = unite(append(h.asked, second.Span))
-			for _, other := range audiences {
-				told, watched := toldOf(other, found)
-				q.noteHearsay(other.Stream, told)
-				other.asked = unite(append(other.asked, watched...))
+			for range second.relays {
+				relay, open := h.nextRelay(second)
+				if !open || q.hearsay[h.Stream].Overlap(second.Span) > 0 || inquiries == mostInquiries {
+					break
+				}
+				inquiries++
+				found, err := q.informantsOn(h.Stream, relay, second.Span)
+				if err != nil {
+					return err
+				}
+				h.asked[relay] = unite(append(h.asked[relay], second.Span))
+				for _, other := range audiences {
+					told, watched := toldOf(other, found)
+					q.noteHearsay(other.Stream, told)
+					other.asked[relay] = unite(append(other.asked[relay], watched...))
+				}
 			}
 		}
 	}
@@ -173,8 +199,8 @@ func (q *Search) learnHearsay(grid *window.Grid, all []window.Series) error {
 func mayBeMute(c window.Cell) bool { return spiking(c) || hitsMinority(c, 1) }
 
 // informantsOn reads some of the viewers who lacked a stream in one second.
-func (q *Search) informantsOn(stream window.Stream, second hitSecond) ([]informant, error) {
-	moment := window.Moment{At: (second.From + second.To) / 2, Limit: SampledPeers, Relay: second.relay, Until: q.Reads.To, Sending: []window.Stream{stream}}
+func (q *Search) informantsOn(stream window.Stream, relay string, second clock.Span) ([]informant, error) {
+	moment := window.Moment{At: (second.From + second.To) / 2, Limit: SampledPeers, Relay: relay, Until: q.Reads.To, Sending: []window.Stream{stream}}
 	answer, err := q.ask(&window.Query{Moments: []window.Moment{moment}})
 	if err != nil {
 		return nil, err
