@@ -12,6 +12,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [A busy machine's late checks and hiccups decided verdicts](busy-machine-scenes.md).
 - [A person's own fault was blamed on a relay that failed in the same seconds](coinciding-faults.md).
 - [A connection that was not in use was misjudged both ways](connection-not-in-use.md).
+- [A dead or congested downlink was called its owner's uplink](dead-downlink-called-uplink.md).
 - [Doubts that went too far, and two that were missing](doubts-that-went-too-far.md).
 - [Real freezes were excused as "had it off"](excuses-too-wide.md).
 - ["No episode" of a brief or lone loss](false-health.md).
@@ -41,6 +42,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [A relay was convicted because nobody else was](relay-convicted-by-default.md).
 - [An outage ended when its tracks were removed](removed-tracks-cut-short.md).
 - [A mute or a hidden tile hid an outage](switch-excused-too-much.md).
+- [A muted sender's long outage was `inconclusive`](muted-senders-long-outage.md).
 - [A muted person in a large gallery was blamed](unread-mute-blamed.md).
 - [A clock that was being slewed got its owner blamed](slewed-clock.md).
 - [A call that began during its relay's fault had the loss put down to its own people](call-begun-in-fault.md).

@@ -223,6 +223,13 @@ func newSpike(series *window.Series, run []window.Cell, grid *window.Grid) spike
 	return s
 }
 
+// wentWithItsSender reports whether a picture was wholly lost while its sender had no connection for most of that time.
+// An audience's counts do not tell a picture's outage from its freeze, so for a sender without speech their own word must.
+func (q *Search) wentWithItsSender(g *spike) bool {
+	from := q.Senders[g.From]
+	return from != nil && g.Kind == report.Video && g.harmPercent >= 100-deficitPercent && 2*from.timesOf(g.Stream).stranded.Overlap(g.Span) > g.Span.Length()
+}
+
 // audienceEpisodes joins the spikes of each sender on each relay into episodes, and returns the weightiest in the span.
 func (q *Search) audienceEpisodes(grid *window.Grid, all []window.Series, spikes []spike) []*Episode {
 	slices.SortStableFunc(spikes, func(a, b spike) int { return cmp.Compare(a.Span.From, b.Span.From) })
@@ -264,6 +271,7 @@ func (q *Search) audienceEpisodes(grid *window.Grid, all []window.Series, spikes
 			s.HarmPercent = max(s.HarmPercent, g.harmPercent)
 			s.Outage = s.Outage || g.harmPercent >= 100-deficitPercent
 		}
+		s.Outage = s.Outage || q.wentWithItsSender(&g)
 		s.Dark[g.Kind] = s.Dark[g.Kind] || g.quiet
 		if g.Kind == report.Audio || !s.Speech {
 			s.core = unite(append(s.core, g.Span))

@@ -181,7 +181,7 @@ func (f *finding) turnoutOn(relay string) window.Turnout {
 // media names the kinds of track that were lost noticeably.
 func (f *finding) media() string {
 	var lost [report.Screen + 1]int64
-	for _, s := range f.episodes {
+	for _, s := range f.lostAlike() {
 		for _, l := range s.Losses {
 			lost[l.Kind] += l.LostMs
 		}

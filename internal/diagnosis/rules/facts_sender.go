@@ -70,7 +70,12 @@ func senderSteady(f *facts) bool { return f.sender.Steady(f.CoreSpan()) }
 
 // senderCleared: its reports rule its uplink out. Not every sender backs off under loss, so a steady bitrate seldom does.
 func senderCleared(f *facts) bool {
-	return senderClean(f) || !f.sender.CountsLoss && senderSteady(f) && (!severalHit(f) || f.Outage && !f.Lossy)
+	return senderClean(f) || senderStayedInTouch(f) || !f.sender.CountsLoss && senderSteady(f) && (!severalHit(f) || f.Outage && !f.Lossy)
+}
+
+// senderStayedInTouch: its checks were answered as usual all through an outage, so its uplink carried them, though no count of loss has come yet.
+func senderStayedInTouch(f *facts) bool {
+	return f.Outage && !f.LossFirst && f.sender.HeardRelay && senderAnsweredAsUsual(f) && !senderLostSome(f)
 }
 
 // senderSentIt: the sender's reports show the stream leaving, or other viewers got it.
@@ -221,7 +226,7 @@ func framesNeverMade(f *facts) bool {
 	if s.LossExplains(0) {
 		return false
 	}
-	noNetworkReason := !s.Queued() && !s.LimitedByBandwidth && (s.LimitedByCPU || s.TimerLate || !s.Strained)
+	noNetworkReason := !s.Queued() && !s.LimitedByBandwidth && (s.LimitedByCPU || s.TimerLate || !s.Strained && !s.CutOff)
 	if noNetworkReason && pictureNeverLeft(f) && !f.Speech && (!f.Lossy || senderStarved(f) && f.LossPercent < strayLossPercent) && !f.Jittery {
 		return true
 	}

@@ -441,7 +441,7 @@ func peersAnswered(f *facts) bool {
 // answerMayBeAtEdge: only the sender's silence shows the outage, so it is roughly dated, and a single answer may lie just outside it.
 func answerMayBeAtEdge(f *facts) bool {
 	all, _ := f.peerAnswers()
-	return !f.Outage && !f.Dark[report.Video] && all.Seen < 1000*tellingAnswers
+	return (!f.Outage || f.Viewer == nil && !f.Speech) && !f.Dark[report.Video] && all.Seen < 1000*tellingAnswers
 }
 
 // peersGotSome: what an audience's counts show as an outage left its sampled viewers some packets in every report, and so was heavy loss.

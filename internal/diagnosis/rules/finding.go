@@ -65,9 +65,14 @@ func (f *finding) senders() []string {
 	return slices.Compact(senders)
 }
 
-// sendersLost is those whom the same people lost. A person's own stream, which their audience lost meanwhile, is not among what they lost.
+// lostAlike is the episodes that the same people had. A person's own stream, which their audience lost meanwhile, is not among what they lost.
+func (f *finding) lostAlike() []*episode.Episode {
+	return slices.DeleteFunc(slices.Clone(f.episodes), func(s *episode.Episode) bool { return (s.Viewer == nil) != (f.facts.Viewer == nil) })
+}
+
+// sendersLost is those whom the same people lost.
 func (f *finding) sendersLost() []string {
-	alike := finding{episodes: slices.DeleteFunc(slices.Clone(f.episodes), func(s *episode.Episode) bool { return (s.Viewer == nil) != (f.facts.Viewer == nil) })}
+	alike := finding{episodes: f.lostAlike()}
 	return alike.senders()
 }
 
@@ -244,7 +249,8 @@ func (f *finding) date() {
 
 // combine joins the findings that are one fault. Sure findings absorb undecided ones that suspect the same culprit.
 func combine(findings []*finding) (faults []*finding) {
-	stat.SortByWeight(findings, (*finding).precedence)
+	all := slices.Clone(findings)
+	stat.SortByWeight(findings, func(f *finding) int64 { return f.precedence(all) })
 	for _, f := range findings {
 		i := slices.IndexFunc(faults, func(fault *finding) bool {
 			return fault.span.Widen(episode.LullMs, episode.LullMs).Overlaps(f.span) && fault.covers(f)
@@ -289,7 +295,7 @@ func (f *finding) yieldsTo(other *finding) bool {
 }
 
 // precedence says which of a fault's findings speaks for it.
-func (f *finding) precedence() int64 {
+func (f *finding) precedence(all []*finding) int64 {
 	switch own := f.facts.Viewer != nil; {
 	case own && (f.Side == verdict.Relay || f.rule == ruleOneCall || f.rule == ruleHeldUp):
 		return 4
@@ -297,11 +303,27 @@ func (f *finding) precedence() int64 {
 		return 0
 	case own:
 		return 2
-	case f.Side == verdict.Sender && f.facts.count(f.facts.From, anywhere).hit > 1 && !f.facts.mayOnlyBeDeaf():
+	case f.Side == verdict.Sender && f.facts.count(f.facts.From, anywhere).hit > 1 && !f.facts.mayOnlyBeDeaf() && !slices.ContainsFunc(all, f.followsFrom):
 		// A link that failed both ways cost an audience more than it cost its owner.
 		return 3
 	}
 	return 1
+}
+
+// followsFrom reports whether an audience's loss is the lesser part of a fault of the sender's own downlink.
+// A browser that misses its relay's answers makes fewer frames, and after some seconds stops sending, though its uplink is whole.
+// A line that fails both ways does so at once, and loses packets on the way up.
+func (f *finding) followsFrom(own *finding) bool {
+	downlink := verdict.Blame{Side: verdict.Viewer, Cause: verdict.Downlink, Culprit: f.Culprit}
+	if f.facts.Viewer != nil || own.facts.Viewer == nil || own.Blame != downlink && !slices.Contains(own.suspects, downlink) || !own.span.Overlaps(f.span) {
+		return false
+	}
+	if restsOnStall(f.facts) {
+		return false // What was held up and came later had been sent.
+	}
+	lost, theirs := own.cost(clock.Always), f.cost(clock.Always)
+	cameLater := own.span.From+lingersMs+own.facts.ErrMs < f.span.From
+	return cameLater && lost > theirs || !senderLostPackets(f.facts) && lost > 2*theirs
 }
 
 func (f *finding) covers(other *finding) bool {
@@ -332,6 +354,9 @@ func (f *finding) covers(other *finding) bool {
 		return false
 	case f.facts.Viewer == nil && other.facts.Viewer != nil && other.span.Length() > f.span.Length()+lingersMs && other.cost(clock.Always) > 2*f.cost(clock.Always):
 		// What a person's audience lost for a moment does not settle what they lost themselves for far longer.
+		return false
+	case f.followsFrom(other):
+		// What a downlink's fault brought about does not make it the uplink's.
 		return false
 	case other.span.Length() > 2*(f.span.Length()+lingersMs), other.hasMarksOfTwo() &&
 		(other.span.Length() > f.span.Length()+lingersMs || 2*other.cost(clock.Always) > 3*f.costliestEpisode(clock.Always)):

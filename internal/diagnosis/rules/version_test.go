@@ -17,7 +17,7 @@ var findingsOf = map[int]string{
 	3: "577fd1d419e7a7b9a49b680b",
 	4: "c700dbd8f6d7eb17d7055c35",
 	5: "d56962337ce730420257c27a",
-	6: "cb6a92c9e136d64a2be95df0",
+	6: "f35f94018b0326756d975f33",
 }
 
 // All final answers to one question have one digest for as long as rules_version stays the same, also across releases.
