@@ -135,6 +135,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 
 ## Misread tickets and sheets
 
+- [A firm's tax number was taken for the room](firms-number-taken-for-a-room.md).
 - [A form's other people were taken for the complainant](labelled-names.md).
 - [A room, a delay or a town that a ticket gave in passing was misread](said-in-passing.md). *Partly superseded by [weighing-readings](../weighing-readings.md).*
 - [Tickets were read as about another person, day or room](second-room-or-day.md). *Partly superseded by [weighing-readings](../weighing-readings.md).*

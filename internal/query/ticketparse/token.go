@@ -185,9 +185,9 @@ func abbreviated(t *token, rest string) bool {
 	if isNumber(t.text) && len(t.text) <= 2 { // 3. Januar
 		return inAnyLanguage(keyOf(first), month)
 	}
-	short := word.is(month, weekday, at, idLabel, roomLabel, unit) && len(t.key) <= 4 || word.is(meridiem) && strings.Contains(t.text, ".") || t.key == "approx" || t.key == "ver"
-	// A zone may follow, as in "2 p.m. ET".
-	return short && (!unicode.IsUpper(next) || word.is(meridiem) && abbreviations[keyOf(first)] != nil)
+	short := word.is(month, weekday, at, idLabel, roomLabel, unit) && len(t.key) <= 4 || word.is(meridiem) && strings.Contains(t.text, ".") || t.key == "approx" || t.key == "ver" || t.key == "reg"
+	// A zone may follow, as in "2 p.m. ET", and a code, as in "no. GB123".
+	return short && (!unicode.IsUpper(next) || word.is(idLabel) && hasDigit(first) || word.is(meridiem) && abbreviations[keyOf(first)] != nil)
 }
 
 func inAnyLanguage(key string, kinds ...kind) bool {
