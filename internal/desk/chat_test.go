@@ -286,3 +286,23 @@ func TestAChatThatGoesOnAfterItsNoteGetsASecondIfItsVerdictChanges(t *testing.T)
 		})
 	}
 }
+
+func TestAnAsideTakesNoVerdictBack(t *testing.T) {
+	for notes, choices := range map[int][]apierr.Choice{1: {{Text: "Yesterday"}}, 2: {{Text: "Yesterday", Episode: &apierr.Episode{}}}} {
+		forEachVendor(t, func(r *rig) {
+			r.judge = func(t apiclient.Ticket) (*verdict.Verdict, error) {
+				if strings.Contains(t.Text, "yesterday") {
+					return nil, &apierr.Error{Code: apierr.Ambiguous, Message: "Which day?", Choices: choices}
+				}
+				return needsTheComplaint(t)
+			}
+			r.pass(time.Second)
+			id := r.submit(desktest.Ticket{Customer: anna, Messaging: true, Body: complaint.Body})
+			r.pass(time.Minute)
+			r.Reply(id, "It also froze yesterday.")
+			r.pass(30 * time.Minute)
+			r.expect(id, []string{"the viewer", "The first note stands"}[:notes]...)
+			r.expectMetric("freezeframe_desk_open_tickets 0")
+		})
+	}
+}

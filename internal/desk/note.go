@@ -65,10 +65,10 @@ func referenceIn(note, ticket string) string {
 func hasEpisode(c apierr.Choice) bool { return c.Episode != nil }
 
 // html returns the note. All that comes from the cluster may quote a name or the ticket, and so goes through asText.
-func (a answer) html(console, reference string, second bool) string {
+func (a answer) html(console, reference, preface string) string {
 	n := &noteWriter{console: strings.TrimSuffix(console, "/") + "/#", zone: a.asked.Zone}
-	if second {
-		n.paragraph("Freezeframe's final answer differs from its first note.", "")
+	if preface != "" {
+		n.paragraph(preface, "")
 	}
 	if a.verdict != nil {
 		n.verdict(a)

@@ -114,11 +114,20 @@ func (d *Desk) consider(ctx context.Context, e *entry, ticket Ticket) *plan {
 	}
 	reference := said.reference(e.id)
 	isNews := len(e.Told) == 0 || said.final && !slices.Contains(e.Told, reference)
+	preface := ""
+	switch {
+	case e.Judged > 0:
+		// An aside can make the whole unreadable, which is no news unless it points to an episode.
+		preface = "The customer has written more. The first note stands for their first words, and this one is on them all."
+		isNews = isNews && (said.verdict != nil || len(said.episodesOffered()) > 0)
+	case len(e.Told) > 0:
+		preface = "Freezeframe's final answer differs from its first note."
+	}
 	if said.silent || !isNews {
 		e.follow(said)
 		return nil
 	}
-	return &plan{e, Note{ID: e.id, Version: ticket.Version, HTML: said.html(d.Console, reference, len(e.Told) > 0)}, said}
+	return &plan{e, Note{ID: e.id, Version: ticket.Version, HTML: said.html(d.Console, reference, preface)}, said}
 }
 
 // learn ends the doubt if the ticket has a note that was not known of.
