@@ -18,6 +18,29 @@ func TestARelaysIncidentCountsPeopleWhoseTimersAreUneven(t *testing.T) {
 	expectHeadcount(t, 1000, 300)
 }
 
+// Most leave after ten seconds of the fault's thirty.
+func TestARelaysIncidentCountsThoseWhoGaveUp(t *testing.T) {
+	rooms := offline.New(offline.Options{})
+	m := meeting{people: 9, senders: 1, seconds: 90, noCameras: true, downlink: map[int]runs{}}
+	for i := range m.people {
+		m.downlink[i] = runs{{32, 62}}
+	}
+	for n := range 5 * m.people {
+		room, i := fmt.Sprint(n/m.people), n%m.people
+		s := report.Session{ID: fmt.Sprint("s-", i), Participant: person(i), JoinedAt: start}
+		orPanic(0, rooms.AddSession(room, &s))
+		for second := int64(0); second < m.seconds && (i < 3 || second < 42); second++ {
+			r := m.report(i, second)
+			r.Relay = "r"
+			orPanic(0, rooms.AddReport(room, s.ID, r))
+		}
+	}
+	all := orPanic(rooms.Incidents(t.Context(), &incident.Filter{Span: clock.Always, Limit: math.MaxInt}))
+	if len(all) != 1 || all[0].Affected != 40 {
+		t.Errorf("40 were hit, and the incidents are %+v", all)
+	}
+}
+
 // The votes of two who report twice a second are those of four.
 func TestARelaysIncidentCountsPeopleWhoReportTwiceASecond(t *testing.T) {
 	if knownbug.Expect(t, "are 40 viewers") {

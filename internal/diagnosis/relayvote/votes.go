@@ -189,9 +189,20 @@ func (t *Table) Turnout(seconds Seconds, counts func(Result) bool) Turnout {
 }
 
 // Headcount is a Turnout whose sessions can be called people. Counts are of reports, and an uneven timer puts two of a
-// session's in one second now and then, so each room's are taken from its median second.
+// session's in one second now and then, so a room's largest second is too many.
 func (t *Table) Headcount(seconds Seconds, counts func(Result) bool) Result {
-	return t.turnout(seconds, counts, stat.Median).Result
+	return t.turnout(seconds, counts, lasting).Result
+}
+
+// lasting returns the largest count that held for three seconds running, or the median if that is more.
+// The median alone would leave out those who gave up and left.
+func lasting(counts []int64) int64 {
+	const seconds = 3
+	most := stat.Median(counts)
+	for i := seconds; i <= len(counts); i++ {
+		most = max(most, slices.Min(counts[i-seconds:i]))
+	}
+	return most
 }
 
 func (t *Table) turnout(seconds Seconds, counts func(Result) bool, pick func([]int64) int64) Turnout {
