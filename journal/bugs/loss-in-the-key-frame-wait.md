@@ -16,4 +16,4 @@
 
 **Cost.** None was seen. Of that property's 6,318 tickets, 6,271 are right where 6,257 were, and the grade of 5,770 tickets on new seeds is the same. A relay that forwards frames before the key frame, to a browser that counts them, would make a long wait look like a slow decoder.
 
-**What failed, or is left.** Counting the frames that a slide show lacks missed a report that holds the fault's end. `TestSwitchesHideNothingInTheHardestRooms` is expected to fail, and has the four rooms of 1,400 that remain. In two, a decoder's stall lies within the margins of two switches. In `sfu-stop` 54 and `uplink-loss` 99 the blame moves.
+**What failed, or is left.** Counting the frames that a slide show lacks missed a report that holds the fault's end. `TestSwitchesHideNothingInTheHardestRooms` is expected to fail, and has the six rooms of 1,680 that remain. In two, a decoder's stall lies within the margins of two switches, and in `uplink-cap` 102 a sender's fault is missed. In `sfu-stop` 54 and 106 and `uplink-loss` 99 the blame moves.

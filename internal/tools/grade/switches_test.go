@@ -87,6 +87,8 @@ func TestSwitchesHideNothingInTheHardestRooms(t *testing.T) {
 	holdWithSwitches(t, kindsOf(t, "slow-decoder")[0], 86, 10)
 	holdWithSwitches(t, kindsOf(t, "sfu-stop")[0], 54, 12)
 	holdWithSwitches(t, kindsOf(t, "uplink-loss")[0], 99, 1)
+	holdWithSwitches(t, kindsOf(t, "uplink-cap")[0], 102, 0)
+	holdWithSwitches(t, kindsOf(t, "sfu-stop")[0], 106, 12)
 }
 
 // holdWithSwitches judges all of one room's tickets, and returns how many of those with a clear and decidable answer are right.
