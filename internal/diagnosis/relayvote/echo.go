@@ -114,8 +114,9 @@ func (e *echo) isEverywhere(own *course) bool {
 		return false // Beyond one other relay it is lighter, and takes only whole rooms, as what spills over from two relays does.
 	case !e.all.hasRooms(2*leastControlRooms) || 2*e.all.rise() < own.rise():
 		return false
-	case own.peak < outrightPercent && e.all.rise() >= own.rise() && e.singling >= max(2, min(e.controls, widespreadRelays)):
-		return true // More were hit elsewhere than here, and people were singled out on all the other relays, or on three.
+	case own.peak < outrightPercent && e.all.rise() >= own.rise() && e.singling >= max(2, min(e.controls, widespreadRelays)) &&
+		spillShare*e.butWorst.risePercent() >= own.risePercent():
+		return true // People were singled out on all the other relays or on three, and more were hit there than two relays' faults reach.
 	}
 	return singledOut(&e.butWorst) && singledOut(&e.butMostSingled) && e.all.singled() >= chanceUnits || e.butWorst.risePercent() > heavyPercent && singledOut(&e.all) && e.butWorst.hasRooms(leastPooledRooms)
 }

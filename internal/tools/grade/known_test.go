@@ -113,14 +113,30 @@ func TestAProviderThatSinglesPeopleOutOnOneRelayIsNotTakenForIt(t *testing.T) {
 
 // It has most of that relay's people and so many hosts that it takes all but one of its rooms whole. No other relay is spared.
 func TestAProviderThatNearlyEmptiesARelayIsNotTakenForIt(t *testing.T) {
+	t.Parallel()
 	holdRightOrInconclusive(t, oneRoomOf(t, "provider-fills-relay", 6100116, 0, scenario.Options{NoTags: true}), &Plan{FinalOnly: true})
 }
 
 func TestTwoRelaysThatSpillOverToAThirdAreNotTakenForAProvider(t *testing.T) {
+	t.Parallel()
 	holdOneRoom(t, "two-relays-hit-some", 6100102, 2)
 }
 
+// What spills over from them singles out a few on both of the other relays.
+func TestTwoRelaysThatFailSomeGiveTheirSendersNoIncidents(t *testing.T) {
+	t.Parallel()
+	plan := Plan{Kinds: kindsOf(t, "two-relays-hit-some"), FirstSeed: 10100027, Seeds: 1, Options: scenario.Options{NoTags: true}, FinalOnly: true, Incidents: true}
+	sheet, err := Seeds(t.Context(), plan)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if wrong := sheet.Total().FalseIncidents; wrong.Count > 0 {
+		t.Errorf("%d of %d incidents are false", wrong.Count, wrong.Of)
+	}
+}
+
 func TestAProviderThatSinglesOutAFewOnEachOtherRelayGetsItsVictims(t *testing.T) {
+	t.Parallel()
 	var sheet Sheet
 	if err := sheet.room(t.Context(), oneRoomOf(t, "provider-fills-relay", 6100054, 12, scenario.Options{NoTags: true}), &Plan{FinalOnly: true}); err != nil {
 		t.Fatal(err)
@@ -131,20 +147,24 @@ func TestAProviderThatSinglesOutAFewOnEachOtherRelayGetsItsVictims(t *testing.T)
 }
 
 func TestAProviderThatHasTwoSendersOfAKeynoteIsNotTakenForTheirRelay(t *testing.T) {
+	t.Parallel()
 	holdOneRoom(t, "provider-in-keynote", 6100089, 0)
 }
 
 // The viewer loses nearly everything, and the three other rooms that were in step lose some.
 func TestARelaysOverloadOfSomeIsNotTakenForADownlink(t *testing.T) {
+	t.Parallel()
 	holdOneRoom(t, "two-relays-hit-some", 6100083, 7)
 }
 
 func TestALongFaultInStepWithOneOfTwoOtherRoomsIsNotTakenForAnUplink(t *testing.T) {
+	t.Parallel()
 	holdOneRoom(t, "two-relays-hit-some", 6200020, 3)
 }
 
 // The relay's outage is over half of the time for which the provider fails some of the audience.
 func TestASenderIsToldOfTheirRelaysLongOutageWithinAProvidersFault(t *testing.T) {
+	t.Parallel()
 	holdRightOrInconclusive(t, oneRoomOf(t, "provider-and-relay", 6200058, 12, scenario.Options{NoTags: true}), &Plan{FinalOnly: true})
 }
 
