@@ -355,7 +355,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [Leaderships moved for a load that had gone](handover-in-an-outage.md).
 - [Refusing tickets left no CPU to answer them](ticket-refusals-take-the-cpu.md).
 - [Seals grew for many periods in a flood](seals-grow-in-a-flood.md).
-- [A node's memory grows for its first hour](memory-grows-with-age.md).
+- [A node's memory grows as rooms age](memory-grows-with-age.md).
 - [The overload trial saved too little](overload-trial.md).
 - [The overload trial failed six scenarios on 4.0.0](overload-trial-4.0.0.md).
 - [A post went on waiting after its client had left](post-outlives-client.md).

@@ -74,4 +74,26 @@ No run refused a request of the small room.
 
 **Memory over an hour.** On `00f71367`, three nodes with 15,000 participants of the wide mix had 1,518 MiB after 10 minutes, 1,785 after 40 and 1,959 after 64. One node's heap after a collection was 293 MiB after 28 minutes, and 301 after 64. Each LRU cache has a limit, and a search of the main long-lived tables found no leak. No test shows a bound on all of them.
 
-**Seed 34.** With the last row's code, `--seed 34 --faults 14` broke 9 of the 3,508 checks of `overload`, and no other. It began at a load of 26. Its example is an export of a doomed room that broke off after `slow-disks`. The cause was not looked into.
+**Seed 34.** With the last row's code, `--seed 34 --faults 14` broke 9 of the 3,508 checks of `overload`, and no other. It began at a load of 26. Its example is an export of a doomed room that broke off after `slow-disks`. [The check was wrong](harness-export-beside-name-erasure.md).
+
+## A third attempt
+
+It added [the leader's pacing](seals-grow-in-a-flood.md). The seven scenarios up to `streams` then passed four times in a row, with `both` at 77 to 90% and `streams` growing by 7 to 12%. **No whole run passed**, so `triple` and `quarter` are open. No run had an idle machine.
+
+| code | load | scenarios | result |
+| --- | --- | --- | --- |
+| the whole quarter let in at once | 27 to 83 | stopped in `tickets` | `liar` passed. Stopping the run broke the check of recovery |
+| paced, not yet landed | 83 to 529 | stopped in `quarter` | **`triple`:** 57%, and 3 elections |
+| `a1ea49b7` | 46 to 222 | stopped in `quarter` | **`triple`:** 60% |
+| `79eb60cf`, on 11 cores | 64 to 981 | all | **`triple`:** 77%, as the joins took 62 s in place of 40. The other nine passed, `quarter` with 113% |
+| `11198319`, on 11 cores shared with CI | 21 to 497 | all | **`quarter`:** 65%, and a recovery to 33%. The other nine passed, `triple` with 107%. One ticket of the small room got 503 in `both` |
+| the same, with logging | about 30 | `quarter` | 132% saved, but **a p99 of 1,655 ms, and one ticket refused** |
+
+Four more runs of `triple` were profiled, and stopped after their overload. By their metrics, each saved more than its best rate.
+
+**The last core took the disk's interrupts.** The trial confines the nodes to that core, where other programs' writes cost up to a quarter of the time. The last three rows leave it out.
+
+**The pacing is not what fails.** I suspected it. But in a logged run of each scenario it held nothing back, and at most 7 MiB came in during a seal's coding, of the 16 that are let in at once.
+
+**What does.** The profile is flat, so I found nothing to remove. Both scenarios size their crowd by what a light load costs, which varied by a third from run to run. On a clean core, each missed its rate in the run with its largest crowd: 188,000 in `triple`, and 434,000 in `quarter`.
+There the gateways fall so far behind that Hellos go unanswered, and in `triple` clients dialled again 33,000 times. A gateway allows for a lag of at most 2 s when it tells a client how long to wait. Raising that was not tried.
