@@ -53,6 +53,10 @@ func (a answer) episodesOffered() (episodes []string) {
 	return episodes
 }
 
+func (a answer) asksWhichEpisode() bool {
+	return a.question != nil && a.question.Code == apierr.Ambiguous && len(a.episodesOffered()) > 0
+}
+
 // referenceIn returns the reference that ends one of this ticket's notes, or "". An earlier one may be somebody's name.
 func referenceIn(note, ticket string) string {
 	all := references.FindAllStringSubmatch(note, -1)

@@ -117,9 +117,9 @@ func (d *Desk) consider(ctx context.Context, e *entry, ticket Ticket) *plan {
 	preface := ""
 	switch {
 	case e.Judged > 0:
-		// An aside can make the whole unreadable, which is no news unless it points to an episode.
+		// An aside can make the whole unreadable, which is no news unless it may mean another episode.
 		preface = "The customer has written more. The first note stands for their first words, and this one is on them all."
-		isNews = isNews && (said.verdict != nil || len(said.episodesOffered()) > 0)
+		isNews = isNews && (said.verdict != nil || said.asksWhichEpisode())
 	case len(e.Told) > 0:
 		preface = "Freezeframe's final answer differs from its first note."
 	}

@@ -1,10 +1,8 @@
 package query_test
 
 import (
-	"bytes"
 	"fmt"
 	"math"
-	"os"
 	"slices"
 	"testing"
 
@@ -20,8 +18,7 @@ import (
 // Most of those who were spared beside its members are on those two.
 func TestACohortIsFoundThoughItsWitnessesAreInTwoOthersThatFail(t *testing.T) {
 	const began, ended = 1799514286000, 1799514294000
-	rooms := offline.New(offline.Options{})
-	orPanic(0, rooms.Load(t.Context(), "three providers", bytes.NewReader(orPanic(os.ReadFile("testdata/three-providers.jsonl.gz")))))
+	rooms := recorded(t, "three-providers")
 	all := orPanic(rooms.Incidents(t.Context(), &incident.Filter{Span: clock.Always, Limit: math.MaxInt}))
 	found := slices.DeleteFunc(all, func(i incident.Incident) bool { return i.Value != "AS4" })
 	if len(found) != 1 || found[0].Start < began-2000 || found[0].Start > began+2000 || found[0].End > ended+2000 {

@@ -14,4 +14,4 @@
 
 **What failed, or is left.** I first meant to keep each chat open for five minutes. That would have filled a small queue with finished tickets, and holding the second note until then would have delayed every final that differs. A correction that comes after the second note gets no third.
 
-A test of the fix added "It also froze yesterday" after a right note. The whole was then asked back, and the second note took the verdict back. Such a question now gets a note only if it offers an episode, and that says that the first note stands: `TestAnAsideTakesNoVerdictBack`.
+A test of the fix added "It also froze yesterday" after a right note. The whole was then asked back, and the second note took the verdict back. Such a question now gets a note only if it asks which episode is meant, and that says that the first note stands: `TestAnAsideTakesNoVerdictBack`.

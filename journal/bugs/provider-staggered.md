@@ -22,4 +22,5 @@ In the 300 generated fleets the wrong verdicts fell from 969 to 274, and 33 righ
 
 **What failed, or is left.** Doubting a relay whenever another singled anybody out at about the same time cost 521 right verdicts for 10 wrong ones, as a relay's own fault singles out a few elsewhere. Doubting one that took only whole rooms, because another was hit as hard, cost 4 of the 35 tickets on real Firefox rooms.
 The new acquittal at first asked only that more were hit elsewhere than on the accused. On seeds that I had meant to hold out, it gave six senders false incidents for two relays' faults. Narrowing it cost 228 right verdicts.
+An independent test found that one relay's own spill-over, which begins in the same second, was taken for such a provider. About 2% of its right verdicts on one relay's fault were lost, and some incidents. The other relay must now have spared somebody's neighbours too: `TestARelaysOwnSpillOverIsNotTakenForAProvidersFault`.
 A provider that misses some relay altogether, and whose fault differs by over 4 s on the rest, is still taken for those relays, since two relays that fail one after the other leave the same reports.

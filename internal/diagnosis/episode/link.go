@@ -101,31 +101,29 @@ func relayDuring(a *account.Account, span clock.Span) (relay string, moved bool)
 }
 
 // movedOnto returns the end of a session's first report from a new relay, if the episode lies on that one and not on the one that it left.
-// It does if the session left as the episode began, and that went on over a working connection for longer than a picture takes to appear.
+// It does if the session left as the episode began, and then lost packets for longer than a picture takes to appear.
+// Silence shows nothing, as the other end may not be back yet from a relay that died.
 func (p *phases) movedOnto(left string, span clock.Span) (at int64, moved bool) {
 	i := slices.IndexFunc(p.during, func(r *account.Placed) bool { return r.Relay != "" && r.Relay != left })
 	if i < 0 || i > 0 && p.during[i-1].At.End > span.From+leftAtOnceMs {
 		return 0, false
 	}
-	var connectedMs int64
+	var losingMs int64
 	for _, r := range p.during[i:] {
-		if r.Relay == p.during[i].Relay && isConnected(r) {
-			connectedMs += r.Interval().Intersect(span).Length()
+		if r.Relay == p.during[i].Relay && isLosing(r) {
+			losingMs += r.Interval().Intersect(span).Length()
 		}
 	}
-	return p.during[i].At.End, connectedMs > keyFrameMs+leftAtOnceMs
+	return p.during[i].At.End, losingMs > keyFrameMs+leftAtOnceMs
 }
 
 // Whoever leaves a relay within leftAtOnceMs of an episode's start did not flee from a loss of packets.
 const leftAtOnceMs = 2000
 
-// isConnected reports whether a report shows a working connection, by its own word or else by packets that came or left.
-func isConnected(r *account.Placed) bool {
-	if r.Connection != 0 {
-		return r.Connection == report.Connected
-	}
-	return slices.ContainsFunc(r.Received, func(t report.Received) bool { return count(t.Packets) > 0 }) ||
-		slices.ContainsFunc(r.Sent, func(t report.Sent) bool { return count(t.Packets) > 0 })
+// isLosing reports whether a report counts lost packets, in either direction.
+func isLosing(r *account.Placed) bool {
+	return slices.ContainsFunc(r.Received, func(t report.Received) bool { return count(t.Lost) > 0 }) ||
+		slices.ContainsFunc(r.Sent, func(t report.Sent) bool { return count(t.Lost) > 0 })
 }
 
 func (p *phases) link(a *account.Account, span clock.Span) Link {

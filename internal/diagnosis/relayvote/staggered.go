@@ -37,13 +37,13 @@ func (c *course) faredLike(o course) bool {
 	if max(began, ended) > staggerSeconds || min(began, ended) > edgeSeconds {
 		return false
 	}
-	asHeavy := c.sparedNeighbours() && !o.failed() && o.risePercent() >= heavyPercent && 4*o.risePercent() >= 3*c.risePercent()
+	asHeavy := c.sparedNeighbours() && o.sparedNeighbours() && !o.failed() && o.risePercent() >= heavyPercent && 4*o.risePercent() >= 3*c.risePercent()
 	return asHeavy || o.singled() >= 2*chanceUnits && o.singledPercent() >= 2*leastSingledPercent && 4*o.singled() > 3*o.rise()
 }
 
 // mayHaveBegunWith reports whether another relay had more than private trouble from about the same second on, and did not fail outright.
 func (c *course) mayHaveBegunWith(o course) bool {
-	hit := c.sparedNeighbours() && o.risePercent() >= heavyPercent || o.singledOut() && 2*o.singled() > o.rise()
+	hit := c.sparedNeighbours() && o.sparedNeighbours() && o.risePercent() >= heavyPercent || o.singledOut() && 2*o.singled() > o.rise()
 	return hit && !o.failed() && stat.Distance(c.onset, o.onset) <= staggerSeconds
 }
 
