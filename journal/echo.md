@@ -60,5 +60,5 @@ On seeds from 10,100,000, which led to one last change, the wrong verdicts on co
 - [Gathering](gatherers.md) still adds 11 wrong blames to the 99,693 early verdicts of seeds 401 to 414, and a false incident. It also adds one "no episode", which it did not before the echo. I did not find which change brought that in.
 - [A relay with a handful of rooms](bugs/relay-with-few-rooms.md) that fails one person in four for a few seconds is often taken for their links. That is the commonest wrong verdict.
 - A provider that has nobody on the other relays of a small fleet, or takes everybody on one relay, is still taken for that relay. So is one that takes everybody on all relays, as a failed site does.
-- Among 35,000 controls, no band of the shares that were hit and singled out elsewhere held a provider's fleets without a relay's. Doubting every conviction beside 5% of people singled out in step would have mended 32 verdicts and cost about 240.
+- In a table of 35,000 controls, doubting every conviction beside 5% of people singled out in step elsewhere would have mended 32 verdicts, and put about 260 right ones in doubt.
 - The grader adds up all the stalls of one line, and a verdict names the worst single episode. So it counts a verdict as wrong that names a longer episode of somebody else's. I left the grader alone.
