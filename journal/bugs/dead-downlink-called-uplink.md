@@ -15,4 +15,4 @@ A sentence names only what was lost by those whom it counts.
 **Cost.** None showed. `freezeframe grade --seed 88100 --seeds 8 --final-only` has the same misses among its 25,346 tickets with and without the fix.
 
 **What failed, or is left.** The first version looked only at a downlink that was already blamed. In a call of two, a ticket that ended in the outage still got the uplink. The second also unsettled a line that stood still both ways.
-The viewers who lost Bob still get `sender`, with him as the culprit, and so does his own ticket on only the seconds after his freeze. Their cause is `uplink`, which is the only cause that a sender's line has.
+The viewers who lost Bob still get `sender`, with him as the culprit, and so does his own ticket on only the seconds after his freeze. Their cause is `uplink`, which is the only cause that a sender's line has. `TestATicketOnTheSecondsAfterADeadDownlinkNamesIt` is expected to fail.
