@@ -13,3 +13,5 @@
 **Cost.** An export that breaks off for another reason within such an erasure goes unnoticed. That lasts from its first attempt until one succeeds or gets 404, which is about 0.1 s unless a fault delays it. At first a 404 did not end it, as an independent check of the change found.
 
 **The same seed again.** No export was counted. But beside other work, at a load of over 100, 25 calls after `slow-disks` and 2 tickets during `one-way` were refused or late. Those checks need idle cores.
+
+On 11 cores of its own, `11198319` kept all 3,452 checks of `overload` and all 923 of `prompt`. But it broke one of 15,723 checks of `timelines`: before any fault, the episodes in a timeline of a keynote differed from those of the replay. Whether the service or the checker is wrong was not found out.

@@ -93,7 +93,7 @@ Four more runs of `triple` were profiled, and stopped after their overload. By t
 
 **The last core took the disk's interrupts.** The trial confines the nodes to that core, where other programs' writes cost up to a quarter of the time. The last three rows leave it out.
 
-**The pacing is not what fails.** I suspected it. But in a logged run of each scenario it held nothing back, and at most 7 MiB came in during a seal's coding, of the 16 that are let in at once.
+**The pacing is not what fails.** I suspected it. But in a logged run of each scenario it held nothing back, and at most 14 MiB came in during a seal's coding, of the 16 that are let in at once.
 
 **What does.** The profile is flat, so I found nothing to remove. Both scenarios size their crowd by what a light load costs, which varied by a third from run to run. On a clean core, each missed its rate in the run with its largest crowd: 188,000 in `triple`, and 434,000 in `quarter`.
 There the gateways fall so far behind that Hellos go unanswered, and in `triple` clients dialled again 33,000 times. A gateway allows for a lag of at most 2 s when it tells a client how long to wait. Raising that was not tried.
