@@ -288,11 +288,16 @@ func TestAChatThatGoesOnAfterItsNoteGetsASecondIfItsVerdictChanges(t *testing.T)
 }
 
 func TestAnAsideTakesNoVerdictBack(t *testing.T) {
-	for notes, choices := range map[int][]apierr.Choice{1: {{Text: "Yesterday"}}, 2: {{Text: "Yesterday", Episode: &apierr.Episode{}}}} {
+	episode := []apierr.Choice{{Text: "Yesterday", Episode: &apierr.Episode{}}}
+	for question, notes := range map[*apierr.Error]int{
+		{Code: apierr.Invalid, Choices: []apierr.Choice{{Text: "Yesterday"}}}: 1,
+		{Code: apierr.NotFound, Choices: episode}:                             1,
+		{Code: apierr.Invalid, Choices: episode}:                              2,
+	} {
 		forEachVendor(t, func(r *rig) {
 			r.judge = func(t apiclient.Ticket) (*verdict.Verdict, error) {
 				if strings.Contains(t.Text, "yesterday") {
-					return nil, &apierr.Error{Code: apierr.Ambiguous, Message: "Which day?", Choices: choices}
+					return nil, question
 				}
 				return needsTheComplaint(t)
 			}

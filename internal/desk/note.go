@@ -53,8 +53,9 @@ func (a answer) episodesOffered() (episodes []string) {
 	return episodes
 }
 
+// asksWhichEpisode is false if the words led to no stay, as the episodes are then only the person's latest.
 func (a answer) asksWhichEpisode() bool {
-	return a.question != nil && a.question.Code == apierr.Ambiguous && len(a.episodesOffered()) > 0
+	return a.question != nil && a.question.Code != apierr.NotFound && len(a.episodesOffered()) > 0
 }
 
 // referenceIn returns the reference that ends one of this ticket's notes, or "". An earlier one may be somebody's name.

@@ -8,6 +8,7 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/query/offline"
 )
@@ -24,11 +25,23 @@ func recorded(t *testing.T, name string) *offline.Rooms {
 // Somebody is on the healthy relay within 2 s, and the loss goes on until the others have followed.
 func TestAQuickFailoverBlamesTheRelayThatFailed(t *testing.T) {
 	t.Parallel()
-	for _, scene := range []string{"call", "slow-host", "lossy"} {
-		span := clock.Span{From: recordedFault - 5000, To: recordedFault + 25_000}
-		if v := orPanic(recorded(t, "failover-"+scene).Service().Verdict(t.Context(), "r0", "u0-1", span, query.Options{})); v.Culprit != "a" {
-			t.Errorf("%s: %s", scene, v.Sentence)
-		}
+	for _, scene := range []string{"call", "slow-host", "lossy", "usual-loss"} {
+		expectTheFailedRelay(t, scene)
+	}
+}
+
+// The viewers count on the healthy relay what the failing one loses of the host, who is still there.
+func TestAQuickFailoverBlamesTheLossyRelayThatTheHostIsStillOn(t *testing.T) {
+	if knownbug.Expect(t, "Inconclusive") {
+		return
+	}
+	expectTheFailedRelay(t, "host-stays")
+}
+
+func expectTheFailedRelay(t *testing.T, scene string) {
+	span := clock.Span{From: recordedFault - 5000, To: recordedFault + 25_000}
+	if v := orPanic(recorded(t, "failover-"+scene).Service().Verdict(t.Context(), "r0", "u0-1", span, query.Options{})); v.Culprit != "a" {
+		t.Errorf("%s: %s", scene, v.Sentence)
 	}
 }
 

@@ -6,7 +6,7 @@
 
 **Cause.** A session's relay in an episode was always the one of its last report before it, on the assumption that whoever changes relay flees from a fault. The new relay was never a suspect.
 
-**Fix.** If a viewer or a sender leaves within 2 s of an episode's start, and then counts lost packets for over 6 s on the next relay, it is an episode on that relay. Witnesses are still counted under the relay that they left, as their summaries do not hold the state of the connection. So they do not convict that one when the viewer has moved on.
+**Fix.** If a viewer or a sender leaves within 2 s of an episode's start, and then counts a tenth of some track as lost for over 6 s on the next relay, it is an episode on that relay. Witnesses are still counted under the relay that they left, as their summaries do not hold the state of the connection. So they do not convict that one when the viewer has moved on.
 The relay's failure may then be older than the episode, and a longer round trip to the new relay is no queue.
 
 The test also showed that a ticket on the middle of a long episode doubted the relay if the sender's loss went on after the seconds that were read of the other rooms. Their failure was only cut off there, so that no longer counts.
@@ -16,5 +16,6 @@ The test also showed that a ticket on the middle of a long episode doubted the r
 **Cost.** The move cost none of 4,407 verdicts on simulated relays that die, stop or are drained.
 
 **What failed, or is left.** My first fix also moved anybody, witnesses included, whose episode went on for 10 s at the next relay, connected or not. A slow reconnection after a relay's death was then blamed on the healthy new relay or on the viewer, so that part is undone.
-The second asked only for a working connection. An independent test then failed people over within 2 s from a dead relay, and they sat on the healthy one in silence until the others had followed. Of its 991 tickets, 146 lost their right verdict and 31 became wrong. Shortening the 2 s to half a second mended most, but not those who left at once. With lost packets as the evidence, none is worse than before the first fix.
+The second asked only for a working connection. An independent test then failed people over within 2 s from a dead relay, and they sat on the healthy one in silence until the others had followed. Of its 991 tickets, 146 lost their right verdict and 31 became wrong. Shortening the 2 s to half a second mended most, but not those who left at once. With lost packets as the evidence, none of them is worse than before the first fix.
+A second test showed that one lost packet in a hundred sufficed, which cost 41 of its 153 right verdicts. It now takes a tenth. But viewers who leave a lossy relay within 2 s, while their sender stays there, still count its loss on the new one. Of 167 such right verdicts, 57 became `inconclusive` and none wrong: `TestAQuickFailoverBlamesTheLossyRelayThatTheHostIsStillOn` is expected to fail. The fix stays, as what it mends was a wrong blame.
 So an episode of up to 6 s after a move, or one in which the mover counts no lost packet, is still put on the relay that was left. `TestWhoeverMovesOntoAFailingRelayGetsItThoughTheyCountNoLoss` is expected to fail. Its two scenes passed with the second fix, but failovers are far commoner.

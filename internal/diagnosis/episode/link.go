@@ -120,10 +120,12 @@ func (p *phases) movedOnto(left string, span clock.Span) (at int64, moved bool) 
 // Whoever leaves a relay within leftAtOnceMs of an episode's start did not flee from a loss of packets.
 const leftAtOnceMs = 2000
 
-// isLosing reports whether a report counts lost packets, in either direction.
+// isLosing reports whether a report counts more lost packets on some track than a healthy line has.
 func isLosing(r *account.Placed) bool {
-	return slices.ContainsFunc(r.Received, func(t report.Received) bool { return count(t.Lost) > 0 }) ||
-		slices.ContainsFunc(r.Sent, func(t report.Sent) bool { return count(t.Lost) > 0 })
+	const leastPercent = 10
+	heavy := func(lost, all int64) bool { return lost > 0 && 100*lost >= leastPercent*all }
+	return slices.ContainsFunc(r.Received, func(t report.Received) bool { return heavy(count(t.Lost), count(t.Packets)+count(t.Lost)) }) ||
+		slices.ContainsFunc(r.Sent, func(t report.Sent) bool { return heavy(count(t.Lost), count(t.Packets)) })
 }
 
 func (p *phases) link(a *account.Account, span clock.Span) Link {
