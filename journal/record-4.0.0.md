@@ -255,3 +255,33 @@ And an owner could keep a page with a new stamp and old votes, but it raises its
 | the drill `regions`, with a more patient monitor | fault 12, at a load of under 45 |
 | all mutants | My limit of 50 minutes ended it with two still running. The other 63 had been caught, and those two were afterwards |
 | a small scene for fault 12, twice | It gave no incident even at one site, so it showed nothing. I did not find out why |
+
+## The release
+
+An independent check recorded clients under load and faults, with a driver and a checker that share no code with the harness. Its 13 runs on `9a85142e` had 3 to 7 nodes and about 700,000 acknowledged reports.
+The faults were kills, pauses, cuts of single links, wiped, rolled-back, damaged and full disks, vouches and changes of members, and each run ended in a restore.
+
+Nothing was lost, and no final's digest changed. It found five bugs, which are fixed as far as their pages say: [a move onto a failing relay](bugs/moved-onto-failing-relay.md), [a late token](bugs/late-first-report.md), [a cohort's early start](bugs/cohort-starts-with-relay.md), [an incident's count](bugs/incident-counts-reports.md), and [the webhook's order](bugs/webhook-out-of-order.md).
+With faults that overlap, a few verdicts in a thousand blamed the wrong party, and not all of those were examined.
+
+It could not judge P7, P20, P23, P32, P33, P37, P41, P42, P56, P58 to P60, P62, P63, P66, P68, P70 to P73, P75 to P79 and P82 to P84. It judged promises of time only in seconds in which the machine was not slow.
+
+Another independent check repeated the record on `ed835715`, on a machine that was not slow. After that commit only the least loss that counts after a move, and one condition of the desk, were changed.
+
+| seed | faults | acknowledged reports | lost | final answers | digests that changed | promises that held |
+| --- | --- | --- | --- | --- | --- | --- |
+| 101, single faults and links | 24 | 56,801 | none | 3,838 | none | 52 |
+| 102, disks, double faults and erasures | 20 | 62,768 | none | 3,647 | none | 51 |
+| 103, six nodes that change | 23 | 51,532 | none | 3,952 | none | 51 |
+
+It judged no more promises than the first, and not P12. One check of P43 failed, in which the checker had missed a fault of 0.8 s. The record also showed [a gap in `affected.csv`](bugs/joiner-not-listed.md), which breaks P54 and is open.
+The checker caught a lost report, a duplicate, a late mark, a changed digest and a wrong coverage that were planted in a copy of the record.
+
+### What was not explained
+
+| seen | what is known |
+| --- | --- |
+| `--seed 7 --faults 8 --only overload,pause,rolling-restart,cut-edge,slow-disks,outage-refusing,isolate` broke `prompt`, `seamless` and `overload`, about a thousand times each | The machine's load was 100 to 500, and the run was not repeated on an idle one. Its early finals were [a real bug](bugs/newcomer-at-cut-off-gateway.md), and are gone |
+| One of 15,723 timelines had other episodes than its replay, with no fault | It was provisional. The record keeps only hashes, so it does not show which of the two was wrong |
+| Two finals said "no episode" of a real one, in an hour of the wide mix | Neither came back in 95 more minutes |
+| Relays' watermarks stood still for about 240 s | Changes of members and outages followed each other without a pause. It was not looked into |

@@ -188,6 +188,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [A slice that could not be judged stayed open, or was tried for ever](flooded-incident.md).
 - [Faults were cut short, lost or listed twice](incident-shapes.md).
 - [A final incident depended on how the reports were batched](incident-timing.md).
+- [Somebody who joins as a relay's fault ends is counted, but not listed](joiner-not-listed.md).
 - [An archive that was down made the monitor give up incidents](judged-without-the-archive.md).
 - [A sender's late reports opened no incident](late-sender.md).
 - [The webhook never heard an incident's real end](later-end.md).
