@@ -233,3 +233,5 @@ An independent review compared all of `test/faults` with `427a993f`, by reading.
 | The drill `large` ran only with brief assignments | A bug that needs their real life of half an hour | `large` has the real value, and `large-brief` the brief one |
 | The harness's own list of promises went | Twelve of its entries had no number in the one list, and seven tests were named nowhere | They are P86 to P97. Going back during a rolling upgrade is not among them, as the upgrade to 4.0.0 takes a stop |
 | Seven new faults have weights | Nothing, but a seed now draws another schedule | `--only` with the older names gives the old draw |
+
+`TestALeaderWhoseSealStallsRefusesOnlyReportsAndIsStillRead` failed in 14 of 30 runs once a leader paced its intake while coding, as it took that passing refusal for the limit. It now waits until the seal hangs on the disk, and demands the same. No second reader has checked that.

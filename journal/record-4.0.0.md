@@ -266,7 +266,7 @@ With faults that overlap, a few verdicts in a thousand blamed the wrong party, a
 
 It could not judge P7, P20, P23, P32, P33, P37, P41, P42, P56, P58 to P60, P62, P63, P66, P68, P70 to P73, P75 to P79 and P82 to P84. It judged promises of time only in seconds in which the machine was not slow.
 
-Another independent check repeated the record on `ed835715`, on a machine that was not slow. After that commit only the least loss that counts after a move, and one condition of the desk, were changed.
+Another independent check repeated the record on `ed835715`, on a machine that was not slow. After that commit, the least loss that counts after a move and one condition of the desk were changed, and two small fixes of the rules were undone.
 
 | seed | faults | acknowledged reports | lost | final answers | digests that changed | promises that held |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -282,6 +282,6 @@ The checker caught a lost report, a duplicate, a late mark, a changed digest and
 | seen | what is known |
 | --- | --- |
 | `--seed 7 --faults 8 --only overload,pause,rolling-restart,cut-edge,slow-disks,outage-refusing,isolate` broke `prompt`, `seamless` and `overload`, about a thousand times each | The machine's load was 100 to 500, and the run was not repeated on an idle one. Its early finals were [a real bug](bugs/newcomer-at-cut-off-gateway.md), and are gone |
-| One of 15,723 timelines had other episodes than its replay, with no fault | It was provisional. The record keeps only hashes, so it does not show which of the two was wrong |
+| One of 15,723 timelines had other episodes than its replay, with no fault | It was provisional. The record keeps only hashes, so it does not show which of the two was wrong. That build read a control for a keynote's lost senders, which the replay lacks, and [that is undone](bugs/relay-with-few-rooms.md) |
 | Two finals said "no episode" of a real one, in an hour of the wide mix | Neither came back in 95 more minutes |
 | Relays' watermarks stood still for about 240 s | Changes of members and outages followed each other without a pause. It was not looked into |

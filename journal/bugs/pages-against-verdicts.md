@@ -11,7 +11,7 @@
 | The lesser of two faults was `inconclusive` in the list, and not in its viewers' verdicts | A juror's ticket was on their worst episode, and so said nothing of this one | It is on their worst of that sender | the console's test of an episode inside another |
 | A summary, or the list, lacked a fault of a few seconds beside a mute | Only a viewer's ticket let lost speech outweigh a mute's margin | A sender's report with heavy loss ends the margin for every reader. A second that was spoken throughout can be an episode, and a summary counts all of a sender's episode | 55, 97, 324 |
 | An estimated timeline in long steps, or the list, took a fault after a mute for the wait for a key frame | Each reader widened the mute again, over the time in which the sender reported trouble | None does | 176, 229 |
-| A summary lacked speech that was lost for two seconds after a mute | Half a report was trimmed off each end of a run, also where the mute had already cut it | That end is not trimmed | 637 |
+| A summary lacked speech that was lost for two seconds after a mute | Half a report was trimmed off each end of a run, also where the mute had already cut it | Open. Leaving that end untrimmed gave a call that began during a fault half a second of loss of its own, so it was undone | 637 |
 | A gallery's list blamed a sender's healthy relay for two seconds after their mute, while another relay failed | The probe took nearly all of that time for idle. The rest showed who was hit, and was too short to clear anybody | Such an episode goes to the jury | 1056, 1464 |
 
 **Cost.** Such an estimated timeline takes one more round, which goes through the sessions of those steps. It is bounded at 20 million reports, and the worst steps come first. The rows of the relays, and a moment's list of people, do not have those reconnections.

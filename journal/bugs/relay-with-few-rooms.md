@@ -10,12 +10,14 @@
 | --- | --- |
 | A loss of nearly everything was compared only with rooms that went dark. An overload takes nearly everything and is not dark. | Unless nothing came at all, rooms in step count whichever kind their trouble was. |
 | It took two other rooms in step to raise a doubt, and a small relay may have only one. | From 15 s on, one of up to three will do. |
-| A crowd that lost two senders of one relay settled the matter, so no control was read. | The control is read for that blame. |
+| A crowd that lost two senders of one relay settled the matter, so no control was read. | Unchanged, as the fix was undone. |
 | A relay's outage counted as the sender's only if it was under half of the audience's episode. | It also counts if the episode is over 6 s longer. |
 
-**Test.** `TestARelayWithFewRoomsThatFailsAFewIsNotTakenForTheirDownlinks`, `TestARelaysOverloadOfSomeIsNotTakenForADownlink`, `TestALongFaultInStepWithOneOfTwoOtherRoomsIsNotTakenForAnUplink`, `TestAProviderThatHasTwoSendersOfAKeynoteIsNotTakenForTheirRelay` and `TestASenderIsToldOfTheirRelaysLongOutageWithinAProvidersFault`.
+**Test.** `TestARelayWithFewRoomsThatFailsAFewIsNotTakenForTheirDownlinks`, `TestARelaysOverloadOfSomeIsNotTakenForADownlink`, `TestALongFaultInStepWithOneOfTwoOtherRoomsIsNotTakenForAnUplink`, and `TestASenderIsToldOfTheirRelaysLongOutageWithinAProvidersFault`.
 
-**Cost.** In the 130 fleets that had a wrong verdict, 41 wrong ones went and 9 right ones became `inconclusive`. A verdict that blames a relay only because several of its senders were lost now waits for every relay's watermark.
+**Cost.** In the 130 fleets that had a wrong verdict, 41 wrong ones went and 9 right ones became `inconclusive`.
 
 **What failed, or is left.** A shorter fault is still taken for the person's link, which `TestARelayThatFailsAFewForSomeSecondsIsNotTakenForTheirDownlinks` shows. Accepting one room in seven from 6 s on mended 22 more verdicts, and cost 44 right ones. Accepting two rooms in ten from 8 s on mended 13 and cost 28.
 Both also cost tickets on the real Firefox rooms, whose separate faults were injected at the same moments. The longest of those is 14 s, and the threshold of 15 s was chosen with that in view.
+
+Reading the control for a keynote that lost two senders mended `TestAProviderThatHasTwoSendersOfAKeynoteIsNotTakenForTheirRelay`. But in the fault harness, a keynote's failing relay then got a viewer's downlink blamed, as if unrelated trouble elsewhere had acquitted it. That part is undone, and the test is expected to fail.

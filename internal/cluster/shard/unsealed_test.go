@@ -35,21 +35,25 @@ const testShare = 16 << 10
 // stalled is a copy with a share of testShare, whose seals hang until resume. Its twin has the same log and no limit.
 type stalled struct {
 	*shard.Shard
-	twin       *shard.Shard
-	resume     func()
+	twin   *shard.Shard
+	resume func()
+	// hanging is closed once a seal has been coded, and waits for the disk.
+	hanging    chan struct{}
 	from       command.Address
 	index      uint64
 	seq, bytes int
 }
 
 func newStalled(t *testing.T, shipper shard.Shipper) *stalled {
-	gate := make(chan struct{})
+	gate, hanging := make(chan struct{}), make(chan struct{})
+	hang := sync.OnceFunc(func() { close(hanging) })
 	disk := withSegmentFault(vfs.NewMem(), errorfs.OpCreate, func() error {
+		hang()
 		<-gate
 		return nil
 	})
 	options := shard.Options{History: history.Options{FS: disk}, SealEvery: time.Hour, Now: time.Now, Shipper: shipper, Windows: shard.NewWindowCache(1 << 20), Budget: shard.NewBudget(3 * 2 * testShare)}
-	s := &stalled{Shard: must(shard.Open(0, "/shard", options)), twin: open(vfs.NewMem(), time.Hour), resume: sync.OnceFunc(func() { close(gate) }), index: 1}
+	s := &stalled{Shard: must(shard.Open(0, "/shard", options)), twin: open(vfs.NewMem(), time.Hour), resume: sync.OnceFunc(func() { close(gate) }), hanging: hanging, index: 1}
 	neighbour := must(shard.Open(1, "/neighbour", options))
 	t.Cleanup(func() {
 		s.resume()
@@ -96,7 +100,12 @@ func (s *stalled) check(t *testing.T, limit int) {
 
 func TestALeaderWhoseSealStallsRefusesOnlyReportsAndIsStillRead(t *testing.T) {
 	s := newStalled(t, nil)
-	s.feed(t, func() bool { return s.Admits(s.next()) })
+	s.feed(t, func() bool {
+		if !s.Admits(s.next()) {
+			<-s.hanging // While a seal is being coded, a lower limit holds.
+		}
+		return s.Admits(s.next())
+	})
 	s.check(t, testShare/4*3)
 	for _, refused := range [][]byte{command.Compress(nil, s.next()), append(command.NewDelivery(nil, 1), s.next()...)} {
 		if s.Admits(refused) {

@@ -103,8 +103,6 @@ type Mark struct {
 	From string
 	// Airtime is the stream's.
 	Airtime *Airtime
-	// Speech says that the stream is a microphone's.
-	Speech bool
 	// Silent says that nothing came, and nothing was seen to be lost.
 	Silent bool
 	// Faint says that the mark does not show by itself that anything was lost then, as in a report of a minute.
@@ -158,8 +156,6 @@ func LostTime(marks []Mark, vague bool, culprits []Culprit) [][]clock.Span {
 		case m.Faint, m.Unlisted:
 		case m.Silent:
 			sure = append(sure, m.appendUnexcused(nil).within(spans(m.Airtime.On).near(m.Span))...)
-		case m.Speech:
-			sure = m.appendSpoken(sure)
 		default:
 			sure = m.appendUnexcused(sure)
 		}
@@ -199,17 +195,6 @@ func (m *Mark) Excused() bool { return m.Airtime.OffMs(m.Span) == m.Length() }
 // appendUnexcused appends the parts of a mark in which its sender had something to send.
 func (m *Mark) appendUnexcused(all spans) spans {
 	return spans(m.Airtime.Off).appendOutside(all, m.Span)
-}
-
-// appendSpoken is appendUnexcused for runs that will be trimmed. Speech needs no key frame, so where a switch cuts a mark short,
-// the trouble reaches right up to the cut. That end is given in advance what the trimming takes.
-func (m *Mark) appendSpoken(all spans) spans {
-	first := len(all)
-	all = m.appendUnexcused(all)
-	for i := first; i < len(all); i++ {
-		all[i] = all[i].Widen(report.DefaultDur/2, report.DefaultDur/2).Intersect(m.Span)
-	}
-	return all
 }
 
 // runsOf joins marks that follow each other, and drops the slivers that a pause leaves of a report.

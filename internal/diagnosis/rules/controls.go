@@ -19,8 +19,7 @@ func (f *facts) askControls(r result) {
 		if _, known := e.controls[key]; known || b.Side != verdict.Relay || b.Culprit == "" || e.everyRelay == nil {
 			continue
 		}
-		// However large their audience is, two senders can share a provider.
-		if f.leavesDoubt(b.Culprit, r) || r.branch == branchSendersLost {
+		if f.leavesDoubt(b.Culprit, r) {
 			f.waits.controls, e.wantedControls = true, want(e.wantedControls, key)
 		}
 	}
@@ -112,8 +111,6 @@ func (f *facts) heedControls(r result) result {
 		r.rule = ruleWidespread
 	case r.Side == verdict.Relay && f.control(r.Culprit) == relayvote.Uncontrolled && f.failedAsAWhole(r.Culprit):
 		// Where there is only one relay, it is far likelier to fail most of its rooms than a provider is to have half of each.
-	case r.branch == branchSendersLost && !f.acquitted(r.Blame) && !f.leavesDoubt(r.Culprit, r):
-		// The trouble on the other relays may be this room's own audience, so only an acquittal counts.
 	case r.Side == verdict.Relay && f.control(r.Culprit) != relayvote.Confined:
 		f.found = r
 		return uncontrolledRelay.decide(f)

@@ -164,7 +164,7 @@ func (t *tollTaker) numberOf(stream window.Stream) int32 {
 	if !known {
 		number = int32(len(t.streams))
 		t.numbers[stream] = number
-		t.streams = append(t.streams, episode.Mark{From: stream.From, Speech: stream.Kind == report.Audio, Airtime: cmp.Or(t.airtimes[stream], new(episode.Airtime))})
+		t.streams = append(t.streams, episode.Mark{From: stream.From, Airtime: cmp.Or(t.airtimes[stream], new(episode.Airtime))})
 	}
 	return number
 }

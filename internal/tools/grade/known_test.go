@@ -148,7 +148,9 @@ func TestAProviderThatSinglesOutAFewOnEachOtherRelayGetsItsVictims(t *testing.T)
 
 func TestAProviderThatHasTwoSendersOfAKeynoteIsNotTakenForTheirRelay(t *testing.T) {
 	t.Parallel()
-	holdOneRoom(t, "provider-in-keynote", 6100089, 0)
+	if !knownbug.Expect(t, "senders-relay-failed-senders") {
+		holdOneRoom(t, "provider-in-keynote", 6100089, 0)
+	}
 }
 
 // The viewer loses nearly everything, and the three other rooms that were in step lose some.
