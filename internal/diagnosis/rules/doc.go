@@ -14,11 +14,11 @@
 // Who was hit narrows a fault down, but never convicts. A sender's uplink and their relay, for one, take the stream
 // from the same people. So a part is accused only on positive evidence: some report shows the fault there, or shows
 // that its neighbours worked. A fault hides those after it, so the tables walk from the sender to the viewer, and stop
-// at the first such part (tables.go).
+// at the first such part (tables*.go).
 //
 // An accusation is still no proof, since two faults can leave the same traces or fall in the same seconds. To list the
 // exceptions pair by pair would take hundreds of rows. So each suspect lists its marks once, each with the kinds of
-// fault that cannot explain it (suspects.go), and one function finds the rivals of any accusation (weigh.go). The
+// fault that cannot explain it (suspects*.go), and one function finds the rivals of any accusation (weigh.go). The
 // accused is blamed only if it has none.
 //
 // A mark is true, false or unknown. It is unknown if it would show only in an absent field, or in a report that has not
