@@ -2,14 +2,16 @@ package placement
 
 // During a rolling upgrade, processes of two releases apply one log and answer each other. So the cluster has a version, which
 // rises once all of them run a release that knows it, and reaches each shard through its log. Whatever an earlier release
-// would misread waits for it. Each such gate is a constant in this file, named for what it allows. There is none today.
+// would misread waits for it. Each such gate is a constant in this file, named for what it allows.
 const (
 	// LeastClusterVersion is that of release 4.0.0. No process that knows only lower ones is served, and package upgrade converts their data.
 	LeastClusterVersion = 6
+	// VersionOfRelease5 is that of release 5.0.0.
+	VersionOfRelease5 = 7
 	// LatestClusterVersion is that of a new cluster, and of one whose processes all run this release.
-	LatestClusterVersion = 6
+	LatestClusterVersion = VersionOfRelease5
 )
 
 // RulesAt has, by cluster version, the rules.Version that every node then runs. Nothing else tells a shard that the old rules
 // judge no more, so new rules need a new cluster version.
-var RulesAt = map[int]int{5: 5, 6: 6}
+var RulesAt = map[int]int{5: 5, 6: 6, 7: 7}
