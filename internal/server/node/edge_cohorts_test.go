@@ -16,10 +16,13 @@ import (
 
 // edge returns the link of an edge that has only an edge's secret. dial may be nil.
 func (c *cluster) edge(dial func(ctx context.Context, addr string) (net.Conn, error)) *node.Node {
-	secret := must(rpc.EdgeSecret(c.configs[0].Secrets[0]))
-	edge := must(node.Connect(c.ctx, node.Config{Peers: c.configs[0].Peers, Secrets: []string{secret}, Dial: dial}))
+	edge := must(node.Connect(c.ctx, node.Config{Peers: c.configs[0].Peers, Secrets: c.edgeSecrets(), Dial: dial}))
 	c.t.Cleanup(func() { check(c.t, edge.Close()) })
 	return edge
+}
+
+func (c *cluster) edgeSecrets() []string {
+	return []string{must(rpc.EdgeSecret(c.configs[0].Secrets[0]))}
 }
 
 func roundsOfSearches(t *testing.T) (count float64) {

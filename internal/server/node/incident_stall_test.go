@@ -15,7 +15,7 @@ func TestALookUpOfIncidentsOutlastsAStallWhileItsTicketHasTime(t *testing.T) {
 	const stall = 1300 * time.Millisecond
 	c := start(t, 1, node.Config{})
 	var links cutLinks
-	edge := must(node.Connect(c.ctx, node.Config{Peers: c.configs[0].Peers, Secrets: c.configs[0].Secrets, Dial: links.dial}))
+	edge := must(node.Connect(c.ctx, node.Config{Peers: c.configs[0].Peers, Secrets: c.edgeSecrets(), Dial: links.dial}))
 	defer edge.Close()
 	// A loaded machine can make one stall too long, but a look-up that gives up after a second outlasts none.
 	c.eventually("a look-up outlasts a stall", func() bool {

@@ -32,7 +32,7 @@ func TestAnEdgeWithAWrongClockEndsNoSession(t *testing.T) {
 				TokenLife: auth.DefaultTokenLife, TicketWait: 2 * time.Second, Pace: 1, Now: now,
 			}
 			stopped <- gateway.Run(ctx, config, func(ctx context.Context, _ []string, _ *audit.Log) (*node.Node, error) {
-				return node.Connect(ctx, node.Config{Peers: c.configs[0].Peers, Secrets: c.configs[0].Secrets, Now: now})
+				return node.Connect(ctx, node.Config{Peers: c.configs[0].Peers, Secrets: c.edgeSecrets(), Now: now})
 			})
 		}()
 		client := apiclient.New(apiclient.Config{URLs: []string{"http://" + listen}, BackendKey: keys.Secret(auth.Backend)})

@@ -122,7 +122,7 @@ func (n *Nemesis) rotateKeys() error {
 
 // rotateClusterKey takes the documented steps, with a rolling restart after each. An edge that has only the old key must then learn nothing.
 func (n *Nemesis) rotateClusterKey() error {
-	before, err := os.ReadFile(n.keysPath())
+	before, err := os.ReadFile(n.edgeKeysPath())
 	if err != nil {
 		return err
 	}
@@ -138,7 +138,7 @@ func (n *Nemesis) rotateClusterKey() error {
 	}
 	n.clusterKey = name
 	stale := n.newProcess("edge")
-	stale.flags = []string{"--keys", n.keysPath() + ".old"}
+	stale.flags = []string{"--keys", n.edgeKeysPath() + ".old"}
 	n.must(os.WriteFile(stale.flags[1], before, 0o600))
 	n.start(stale)
 	defer kill(stale)

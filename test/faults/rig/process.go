@@ -69,8 +69,12 @@ func (r *Rig) arguments(p *Process) []string {
 	if p.alone {
 		peers = []string{p.peer}
 	}
+	keys := r.keysPath()
+	if knowsEdgeKeys := !p.old || !r.FirstRelease; p.dir == "" && knowsEdgeKeys {
+		keys = r.edgeKeysPath()
+	}
 	shared := []string{
-		"--keys", r.keysPath(), "--listen", strings.TrimPrefix(p.URL, "http://"), "--peers", strings.Join(peers, ","), "--audit-log", filepath.Join(r.Dir, p.Name+".audit"),
+		"--keys", keys, "--listen", strings.TrimPrefix(p.URL, "http://"), "--peers", strings.Join(peers, ","), "--audit-log", filepath.Join(r.Dir, p.Name+".audit"),
 	}
 	if p.dir == "" {
 		return slices.Concat([]string{"edge"}, shared, r.EdgeFlags, p.flags)

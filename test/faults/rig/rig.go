@@ -100,6 +100,11 @@ func Start(ctx context.Context, config Config) (r *Rig, err error) {
 	if out, err := exec.CommandContext(ctx, cmp.Or(r.OldBinary, r.Binary), "keys", "init", "--keys", r.keysPath()).CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("keys init: %w: %s", err, out)
 	}
+	if r.FirstRelease { // which writes no file for edges
+		if _, err := r.run(ctx, "keys", "edge", "--keys", r.keysPath()); err != nil {
+			return nil, err
+		}
+	}
 	r.Keys, err = ReadKeys(r.keysPath())
 	if err != nil {
 		return nil, err
@@ -146,6 +151,9 @@ func (r *Rig) initOnce(ctx context.Context, at *Process, flags ...string) error 
 }
 
 func (r *Rig) keysPath() string { return filepath.Join(r.Dir, "keys.json") }
+
+// edgeKeysPath is the file that "keys" writes beside that one. With it, an edge may make only an edge's calls.
+func (r *Rig) edgeKeysPath() string { return filepath.Join(r.Dir, "keys.edge.json") }
 
 // WebhookSecret returns what the posts to the Webhook are signed with.
 func (r *Rig) WebhookSecret(ctx context.Context) (string, error) {

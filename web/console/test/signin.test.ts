@@ -227,7 +227,7 @@ async function withProvider(t: TestContext, email: () => string) {
   const flags = {
     listen: address,
     "public-url": `http://${address}`,
-    keys: join(cluster.dir, "keys.json"),
+    keys: join(cluster.dir, "keys.edge.json"),
     peers: cluster.manifest.nodes.map((node) => node.peer).join(),
     "audit-log": audit,
     "log-level": "error",
