@@ -10,6 +10,7 @@ import java.net.URI
 import java.nio.ByteBuffer
 import java.security.MessageDigest
 import java.security.SecureRandom
+import java.security.cert.X509Certificate
 import java.time.ZonedDateTime
 import java.time.format.DateTimeFormatter.RFC_1123_DATE_TIME
 import java.util.Base64
@@ -73,8 +74,8 @@ internal class WebSocket(private val url: URI, private val tls: SSLSocketFactory
         tcp.tcpNoDelay = true
         if (!secure) return tcp
         val socket = (tls ?: SSLSocketFactory.getDefault() as SSLSocketFactory).createSocket(tcp, host, port, true) as SSLSocket
-        // Without this, a valid certificate for any other name would pass.
-        socket.sslParameters = socket.sslParameters.apply { endpointIdentificationAlgorithm = "HTTPS" }
+        socket.startHandshake()
+        checkHostName(host, socket.session.peerCertificates.first() as X509Certificate)
         return socket
     }
 

@@ -1,15 +1,20 @@
 package freezeframe
 
 import java.io.File
+import java.net.Socket
 import java.security.KeyStore
 import java.security.cert.CertificateFactory
+import java.security.cert.X509Certificate
 import java.util.concurrent.CountDownLatch
 import java.util.concurrent.Semaphore
 import java.util.concurrent.TimeUnit
 import java.util.concurrent.atomic.AtomicLong
 import javax.net.ssl.SSLContext
+import javax.net.ssl.SSLEngine
 import javax.net.ssl.SSLSocketFactory
 import javax.net.ssl.TrustManagerFactory
+import javax.net.ssl.X509ExtendedTrustManager
+import javax.net.ssl.X509TrustManager
 
 /** The conformance kit's driver: see docs/porting.md. This client's own tests also set CA_FILE and UNSENT_DIR. */
 fun main(args: Array<String>) = if (args[0] == "sample") sample() else deliver(args[1].toInt(), args[2], args.drop(3))
@@ -71,5 +76,19 @@ private fun trusting(file: String): SSLSocketFactory {
     val store = KeyStore.getInstance("PKCS12").apply { load(null) }
     store.setCertificateEntry("ca", File(file).inputStream().use(CertificateFactory.getInstance("X.509")::generateCertificate))
     val trust = TrustManagerFactory.getInstance("PKIX").apply { init(store) }
-    return SSLContext.getInstance("TLS").apply { init(null, trust.trustManagers, null) }.socketFactory
+    val manager = ChainOnly(trust.trustManagers.single() as X509TrustManager)
+    return SSLContext.getInstance("TLS").apply { init(null, arrayOf(manager), null) }.socketFactory
+}
+
+/** Checks the chain and not the name, as Android does with an app's plain X509TrustManager. Java would add the name's check to that. */
+private class ChainOnly(plain: X509TrustManager) :
+    X509ExtendedTrustManager(),
+    X509TrustManager by plain {
+    override fun checkServerTrusted(chain: Array<X509Certificate>, type: String, socket: Socket) = checkServerTrusted(chain, type)
+
+    override fun checkServerTrusted(chain: Array<X509Certificate>, type: String, engine: SSLEngine) = checkServerTrusted(chain, type)
+
+    override fun checkClientTrusted(chain: Array<X509Certificate>, type: String, socket: Socket) = checkClientTrusted(chain, type)
+
+    override fun checkClientTrusted(chain: Array<X509Certificate>, type: String, engine: SSLEngine) = checkClientTrusted(chain, type)
 }

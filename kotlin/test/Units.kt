@@ -15,6 +15,7 @@ fun main() {
     aBadLabelCostsOnlyItsTrack()
     aStuckOrFailingSourceCostsOnlyItsCounts()
     aFailedConnectionSaysSoAsItIsDetached()
+    aCertificateIsGoodOnlyForItsNames()
     println("ok")
 }
 
@@ -155,4 +156,12 @@ private fun aFailedConnectionSaysSoAsItIsDetached() {
         peer.detach()
         same(Loop.call { peer.sampler.farewell() }.connection, state.takeIf { it == Connection.FAILED })
     }
+}
+
+private fun aCertificateIsGoodOnlyForItsNames() {
+    val names = listOf("Reports.example.com", "*.edges.example.com", "*.com", "10.0.0.2", "*.0.0.3").map { listOf(DNS_NAME, it) } +
+        listOf("10.0.0.1", "2001:db8:0:0:0:0:0:1").map { listOf(IP_ADDRESS, it) }
+    val good = listOf("reports.EXAMPLE.com", "reports.example.com.", "a.edges.example.com", "10.0.0.1", "2001:db8::1")
+    val bad = listOf("example.com", "a.reports.example.com", "edges.example.com", "a.b.edges.example.com", "10.0.0.2", "10.0.0.3", "::1")
+    same((good + bad).filter { namesHost(names, it) }, good)
 }
