@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -32,7 +33,7 @@ func keynote(b *testing.B) (*Rooms, *mix.Room) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	rooms := New(Options{LaneSize: 4096})
+	rooms := New(Options{LaneSize: 16_384})
 	var seats errgroup.Group
 	seats.SetLimit(runtime.GOMAXPROCS(0))
 	for seat := range m.Seats() {
@@ -44,7 +45,7 @@ func keynote(b *testing.B) (*Rooms, *mix.Room) {
 	return rooms, m.Room(0)
 }
 
-// BenchmarkKeynote times questions to a keynote whose lanes answer one after another, so the times are CPU times.
+// BenchmarkKeynote times questions to a keynote. Its lanes answer one after another, so on a cluster the waits are shorter.
 func BenchmarkKeynote(b *testing.B) {
 	rooms, room := keynote(b)
 	opened, err := rooms.Open(b.Context(), room.ID)
@@ -91,15 +92,31 @@ func BenchmarkKeynote(b *testing.B) {
 			_, err := d.Timeline(b.Context(), room.ID, query.View{Span: whole, Participant: person(i).Participant})
 			return err
 		}},
+		{"overview", func(int) error {
+			_, err := d.Timeline(b.Context(), room.ID, query.View{Span: whole, Step: 10_000})
+			return err
+		}},
+		{"summary", func(int) error { _, err := d.Summary(b.Context(), room.ID, whole); return err }},
 		{"moment", func(i int) error { _, err := d.Moment(b.Context(), room.ID, span.From+int64(i%60)*1000); return err }},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			b.ReportAllocs()
+			before := cpuTime(b)
 			for i := 0; b.Loop(); i++ {
 				if err := c.run(i); err != nil {
 					b.Fatal(err)
 				}
 			}
+			b.ReportMetric((cpuTime(b)-before).Seconds()*1000/float64(b.N), "cpu-ms/op")
 		})
 	}
+}
+
+func cpuTime(b *testing.B) time.Duration {
+	b.Helper()
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		b.Fatal(err)
+	}
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
