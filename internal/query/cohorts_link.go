@@ -14,9 +14,28 @@ import (
 	"example.com/freezeframe/report"
 )
 
-// nameCohort says in a member's verdict who shared its fault. Like link, it changes nothing that the digest covers.
+// nameCohort says in a member's verdict, and in each of its other episodes, who shared the fault. Like link, it changes nothing that the digest covers.
 func (d *Service) nameCohort(ctx context.Context, h *hearing, v *verdict.Verdict) error {
-	if d.incidents == nil || v.Side == verdict.Relay || v.Side == verdict.None {
+	if d.incidents == nil {
+		return nil
+	}
+	for i := range v.OtherEpisodes {
+		e := &v.OtherEpisodes[i]
+		if e.Blame == nil {
+			continue
+		}
+		alone := verdict.Verdict{Blame: *e.Blame, Start: e.Start, End: e.End, Reading: v.Reading}
+		if err := d.tellOfCohort(ctx, h, &alone); err != nil {
+			return err
+		}
+		e.Cohort, e.Incident = alone.Cohort, alone.Incident
+	}
+	return d.tellOfCohort(ctx, h, v)
+}
+
+// tellOfCohort is nameCohort for the one episode that a verdict is on.
+func (d *Service) tellOfCohort(ctx context.Context, h *hearing, v *verdict.Verdict) error {
+	if v.Side == verdict.Relay || v.Side == verdict.None {
 		return nil
 	}
 	episode := clock.Span{From: v.Start, To: v.End}
