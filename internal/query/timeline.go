@@ -144,6 +144,7 @@ func (d *Service) roomTimeline(ctx context.Context, key timelineKey) (t timeline
 	media.Go(func() (err error) {
 		defer panics.Panic("the timeline", &err)
 		t.Media, _, err = v.media(s, key.byRelay)
+		s.SetMissing(&t.Media, &s.census)
 		return err
 	})
 	stretches := s.Stretches(s.senders)

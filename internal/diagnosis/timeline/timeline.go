@@ -52,6 +52,8 @@ type Audience struct {
 	Hit      []int `json:"hit"`
 	// Quiet counts those who got nothing while the sender had the track off, or gave no report to say.
 	Quiet []int `json:"quiet"`
+	// Missing estimates the reports that they owe, as a Census does for the room. It is left out if there are none.
+	Missing []int `json:"missing,omitzero"`
 }
 
 // Track is one stream and its audience, in all and, if that was asked for, on each relay.
