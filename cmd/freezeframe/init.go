@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -25,7 +24,7 @@ func newInitCommand() *cobra.Command {
 		Long: `Found a cluster of the node at --url and its --peers, and wait until that node serves.
 Every one of them must answer and be empty. Nothing else founds a cluster: an empty node joins one, or answers 503.
 A restore while the backup's cluster still runs is a trial, which never takes that one's place.
-If init cannot tell, the new cluster takes that place but refuses the old tokens, unless --as says otherwise.
+If init cannot tell, it founds nothing, and asks for --as.
 If this is cut short, it is safe to run again. It needs an operator key.`,
 		Example: `  freezeframe init --url https://a.internal:7400 --keys keys.json
   freezeframe init --url https://a.internal:7400 --keys keys.json --restore backup.zip --erasures a.audit.jsonl,b.audit.jsonl`,
@@ -64,15 +63,8 @@ func explainFounding(founded *apiclient.Founding) string {
 	case founded.Trial:
 		return "The cluster is founded, as a trial.\n" + running + ", so this one refuses its clients' tokens, and what is erased here is not erased there.\n" +
 			"To replace that cluster instead, stop its nodes, empty these, and restore again."
-	case len(founded.Silent) > 0:
-		return "The cluster is founded, but refuses the old cluster's tokens, as that may still run on " + strings.Join(slices.Concat(founded.StillRunning, founded.Silent), ", ") + ".\n" +
-			"If it is gone for good, have the backend register the sessions that are under way again, or empty these nodes and restore with --as replacement.\n" +
-			"If this is a rehearsal, empty them and restore with --as trial, which also keeps it from the webhook and the archive."
 	case len(founded.StillRunning) > 0:
 		return "The cluster is founded.\n" + running + ", and what it acknowledges does not reach this one.\nStop those nodes and their edges now."
-	case founded.Unsought:
-		return "The cluster is founded, as the replacement of the backup's cluster, and takes its clients' tokens.\n" +
-			"A backup from before 4.0.0 does not say where that cluster is. If it still runs, empty these nodes now, and restore with --as trial."
 	}
 	return "The cluster is founded."
 }

@@ -31,10 +31,6 @@ type Founding struct {
 	// StillRunning are the nodes that answer for it. With Trial, it goes on.
 	StillRunning []string `json:"still_running"`
 	Trial        bool     `json:"trial"`
-	// Unsought says that nothing named its nodes.
-	Unsought bool `json:"unsought"`
-	// Silent is set if it may still run, at these nodes.
-	Silent []string `json:"silent"`
 }
 
 // Init founds a cluster of the node at the URL and its peers.

@@ -251,7 +251,7 @@ func TestDataOfEveryReleaseOpensWhole(t *testing.T) {
 			c.expectServed(dir)
 		})
 		t.Run(fixture.Name()+"/backup", func(t *testing.T) {
-			start(t, launch.Config{Nodes: 1, NodeFlags: []string{"--retention=36500d"}, Restore: apiclient.Restore{Backup: filepath.Join(dir, "backup.zip")}}).expectServed(dir)
+			start(t, launch.Config{Nodes: 1, NodeFlags: []string{"--retention=36500d"}, Restore: apiclient.Restore{Backup: filepath.Join(dir, "backup.zip"), As: "replacement"}}).expectServed(dir)
 		})
 	}
 }

@@ -142,7 +142,7 @@ func (e *entry) prepare(ctx context.Context, a *attempt, load func() (*Backup, e
 			return nil, err
 		}
 		a.backup.Store(backup)
-		a.predecessor, err = h.findPredecessor(ctx, backup, founders)
+		a.predecessor, err = h.findPredecessor(ctx, backup)
 		if err != nil {
 			return nil, err
 		}
@@ -221,12 +221,9 @@ func (a *attempt) plan(founders []placement.Node, shards int, now time.Time) (*p
 	if !m.Lineage.Trial {
 		m.Lineage.Inherited, m.Lineage.TokenOrigin = backup.origin(), cmp.Or(backup.LaterTokenOrigin, backup.TokenOrigin)
 	}
-	// A later cluster may have been unsure whether the backup's still ran. The operator's word ends that doubt.
+	// A later cluster that release 4.0.0 restored may have been unsure whether the backup's still ran. The operator's word ends that doubt.
 	if backup.As == placement.Replacement {
 		m.Lineage.TokenOrigin, m.Lineage.FormerTokenOrigin = backup.TokenOrigin, backup.LaterTokenOrigin
-	}
-	if len(a.predecessor.SilentAt) > 0 {
-		m.Lineage.TokenOrigin = m.Cluster
 	}
 	m.Restoring = &placement.Restoring{Erasures: backup.Erasures}
 	if backup.FoundingShards != 0 && backup.FoundingShards < shards {

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/freezeframe/internal/cluster/membership"
+	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/cborenc"
 )
@@ -22,7 +23,7 @@ import (
 // backupOf returns a backup in which each shard has one item.
 func backupOf(shards int, item string) *membership.Backup {
 	snapshot := cborenc.Marshal(listState{Index: 1000, Items: []string{item}})
-	return &membership.Backup{Shards: shards, Snapshot: func(uint32) (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(snapshot)), nil }}
+	return &membership.Backup{As: placement.Replacement, Shards: shards, Snapshot: func(uint32) (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(snapshot)), nil }}
 }
 
 // refusal waits until the node's init fails with the text, and returns that error.

@@ -3,6 +3,7 @@ package membership
 import (
 	"context"
 	"maps"
+	"net"
 	"slices"
 	"strings"
 
@@ -12,9 +13,8 @@ import (
 )
 
 // A restore is a trial if the backup's cluster is seen to run, and its replacement if it is seen to have stopped.
-// Silence shows neither, as a cluster behind a firewall looks just like one whose machines are gone. The restore must
-// then serve as a replacement, and yet acknowledge no report that is meant for a cluster which runs. So it takes the
-// old one's place in all but one thing: it refuses that one's tokens, unless the operator has said that it is gone.
+// Silence shows neither, as a cluster behind a firewall looks just like one whose machines are gone. Nor does a refused
+// connection, which may be the firewall's. Either guess can lose reports, so the restore then asks the operator.
 
 // Predecessor is what a restore has found of the cluster that its backup is of.
 type Predecessor struct {
@@ -22,45 +22,50 @@ type Predecessor struct {
 	RunningAt []string
 	// Serves says that the cluster goes on, which makes the restore a trial.
 	Serves bool
-	// SilentAt is set if the cluster may go on, for all that can be seen. It has the nodes that gave no sign.
-	SilentAt []string
-	// Unsought says that nothing named its nodes, and that the operator has not said what the restore is for.
-	Unsought bool
 }
 
-// findPredecessor fails if the operator's word is seen to be wrong.
-func (h *Host) findPredecessor(ctx context.Context, backup *Backup, founders []placement.Node) (Predecessor, error) {
+// findPredecessor fails if the operator's word is needed and lacking, or is seen to be wrong.
+func (h *Host) findPredecessor(ctx context.Context, backup *Backup) (Predecessor, error) {
 	seen, left := h.seekLine(ctx, backup)
 	members := backup.Members
-	running, silent := slices.Sorted(maps.Keys(seen)), []string(nil)
+	running, unseen := slices.Sorted(maps.Keys(seen)), []string(nil)
 	barred, stopped := 0, 0
 	for i, presence := range h.config.Peers.Probe(ctx, members) {
 		switch addr := members[i]; {
 		case seen[addr] != nil:
 		case presence == rpc.Barred: // as when a rehearsal has keys of its own
 			running, barred = append(running, addr), barred+1
-		case presence == rpc.Closed, slices.Contains(left, addr):
+		case slices.Contains(left, addr), presence == rpc.Closed && onThisMachine(addr):
 			stopped++
 		default:
-			silent = append(silent, addr)
+			unseen = append(unseen, addr)
 		}
 	}
 	found := Predecessor{RunningAt: running}
-	// Old nodes that find a successor at a member's address stop serving, so their silence does not matter then.
-	inPlace := slices.ContainsFunc(founders, func(n placement.Node) bool { return slices.Contains(members, n.Addr) })
 	switch {
 	case backup.As == placement.Replacement && seen.SomeClusterRuns():
 		return found, apierr.New(apierr.Invalid, "the backup's cluster still runs on %s: stop it before it is replaced", strings.Join(running, ", "))
 	case backup.As != "":
 		found.Serves = backup.As == placement.Trial
-	case len(members) == 0:
-		found.Unsought = true
 	case seen.SomeClusterRuns(), 2*barred > len(members):
 		found.Serves = true
-	case len(silent) > 0 && 2*stopped < len(members) && !inPlace:
-		found.SilentAt = silent
+	case len(members) == 0:
+		return found, askPurpose("a backup from before release 4.0.0 does not say where its cluster is")
+	case len(unseen) > 0 && 2*stopped < len(members):
+		return found, askPurpose("no answer came from " + strings.Join(unseen, ", "))
 	}
 	return found, nil
+}
+
+func askPurpose(doubt string) error {
+	return apierr.New(apierr.Invalid, "init cannot tell whether the backup's cluster still runs, as %s. Nothing was founded. "+
+		"Run it again with --as replacement if that cluster has stopped for good, or with --as trial to rehearse beside it", doubt)
+}
+
+// onThisMachine reports whether a peer address is on loopback, where no firewall stands between.
+func onThisMachine(addr string) bool {
+	host, _, _ := net.SplitHostPort(addr)
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
 // seekLine asks the nodes that the backup names, and then those that their maps name, as members may have changed since.

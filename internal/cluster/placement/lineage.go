@@ -23,13 +23,13 @@ type Lineage struct {
 	RestoredFrom Source `cbor:",omitzero"`
 	// Trial says that the backup's cluster still ran at the founding.
 	Trial bool `cbor:",omitempty"`
-	// TokenOrigin, if set, stands for the origin in tokens. It is the id of the line's last cluster whose predecessor may have run on.
+	// TokenOrigin, if set, stands for the origin in tokens. It is the id of the line's last cluster that release 4.0.0 restored while its predecessor may have run on.
 	TokenOrigin uint64 `cbor:",omitempty"`
 	// FormerTokenOrigin, if set, is that of an earlier restore of the backup, whose tokens this cluster takes too.
 	FormerTokenOrigin uint64 `cbor:",omitempty"`
 }
 
-// Purpose is an operator's word on what a restore is for. Without it, the restore finds that out.
+// Purpose is an operator's word on what a restore is for. Without it, the restore finds that out, or refuses.
 type Purpose string
 
 // The purposes.

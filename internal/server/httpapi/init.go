@@ -68,9 +68,7 @@ func found(w http.ResponseWriter, c *call, founder Founder) error {
 		Done         bool     `json:"done"`
 		StillRunning []string `json:"still_running,omitempty"`
 		Trial        bool     `json:"trial,omitzero"`
-		Unsought     bool     `json:"unsought,omitzero"`
-		Silent       []string `json:"silent,omitempty"`
-	}{true, predecessor.RunningAt, predecessor.Serves, predecessor.Unsought, predecessor.SilentAt})
+	}{true, predecessor.RunningAt, predecessor.Serves})
 }
 
 var errRestoreForm = apierr.New(apierr.Invalid, `the body must be empty, or else multipart/form-data with the parts "erasures" and "backup", in that order`)

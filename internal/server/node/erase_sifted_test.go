@@ -16,7 +16,7 @@ const restoredByRelease3 = "testdata/restored-3.1.0/"
 func TestWhatAnEarlierReleaseMadeOfARestoreKeepsItsMeaning(t *testing.T) {
 	t.Parallel()
 	backup := restoredByRelease3 + "backup.zip"
-	c := restore(t, backup, must(owedTo(backup, restoredByRelease3+"audit.jsonl")), 1, node.Config{SealEvery: 200 * time.Millisecond})
+	c := replace(t, backup, must(owedTo(backup, restoredByRelease3+"audit.jsonl")), 1, node.Config{SealEvery: 200 * time.Millisecond})
 	// These count lines, of sessions and of reports.
 	type lines struct{ earlier, earlierNames, later int }
 	for room, want := range map[string]lines{

@@ -14,7 +14,9 @@ import (
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/server/auth"
+	"example.com/freezeframe/internal/server/erasure"
 	"example.com/freezeframe/internal/server/node"
+	"example.com/freezeframe/internal/storage/backup"
 )
 
 // takesTokensOf reports whether c would take another cluster's tokens if they had the same keys.
@@ -45,31 +47,34 @@ func restoreGives(t *testing.T, old *placement.Map, backup string, as placement.
 	return fmt.Sprint("takes tokens: ", c.takesTokensOf(old))
 }
 
-// outOfReach configures a node that cannot reach c.
-func (c *cluster) outOfReach() node.Config {
+// behindFirewall configures a node whose connections to c fail in some way.
+func (c *cluster) behindFirewall(failure syscall.Errno) node.Config {
 	return node.Config{Dial: func(ctx context.Context, to string) (net.Conn, error) {
-		if slices.Contains(c.configs[0].Peers, to) {
-			return nil, syscall.EHOSTUNREACH
+		if slices.Contains(c.configs[0].Peers, to) || to == elsewhere {
+			return nil, failure
 		}
 		return new(net.Dialer).DialContext(ctx, "tcp", to)
 	}}
 }
 
+// elsewhere is a peer address on another machine. Only a node behindFirewall may be given it, which never dials it.
+const elsewhere = "a.invalid:7700"
+
+const asksForPurpose = "--as replacement if that cluster has stopped for good, or with --as trial"
+
+// Release 4.0.0 founded a cluster with tokens of its own where it was unsure, and that cluster's audit logs say so.
 func TestASecondRestoreOfABackupTakesTheTokensOfAFirstThatWasUnsure(t *testing.T) {
 	t.Parallel()
 	c := start(t, 1, node.Config{})
 	old, _ := c.nodes[0].Route.Map()
 	backup := c.backupFile()
 	c.down()
-	unsure := restore(t, backup, nil, 1, c.outOfReach())
-	first, _ := unsure.nodes[0].Route.Map()
-	unsure.eraseAndLog("unknown", "") // so that its log is sure to have a mark
-	unsure.down()
-	// The old cluster may still run, unless the operator says that it is gone.
+	first := &placement.Map{Cluster: 42, Lineage: placement.Lineage{Inherited: old.Origin(), TokenOrigin: 42}}
+	owed := erasure.Owed{Nodes: old.Addresses(), TokenOrigin: first.Lineage.TokenOrigin}
 	for as, takesOld := range map[placement.Purpose]bool{"": false, placement.Replacement: true} {
-		second := plan(t, 1, c.outOfReach())
+		second := plan(t, 1, node.Config{})
 		second.restoreAs = as
-		check(t, second.found(backup, must(owedTo(backup, unsure.auditLogs...))))
+		check(t, second.found(backup, owed.Encode()))
 		if !second.takesTokensOf(first) || second.takesTokensOf(old) != takesOld {
 			t.Errorf("a second restore as %q takes the first one's tokens: %v, and the old cluster's: %v", as, second.takesTokensOf(first), second.takesTokensOf(old))
 		}
@@ -78,52 +83,62 @@ func TestASecondRestoreOfABackupTakesTheTokensOfAFirstThatWasUnsure(t *testing.T
 }
 
 // The first rehearsal's nodes have stopped, which says nothing of the cluster that ran on beside it.
-func TestASecondRehearsalWithTheFirstOnesLogsRefusesTheClustersTokens(t *testing.T) {
+func TestASecondRehearsalWithTheFirstOnesLogsAsksWhatItIsFor(t *testing.T) {
 	t.Parallel()
 	c := start(t, 1, node.Config{})
-	running, _ := c.nodes[0].Route.Map()
 	backup := c.backupFile()
-	first := restore(t, backup, nil, 1, c.outOfReach())
+	first := plan(t, 1, c.behindFirewall(syscall.EHOSTUNREACH))
+	first.restoreAs = placement.Replacement // by mistake
+	check(t, first.found(backup, nil))
 	first.eventually("the first rehearsal has logged a mark", func() bool {
 		return strings.Contains(string(must(os.ReadFile(first.auditLogs[0]))), "erasures_logged")
 	})
 	first.down()
 	c.eraseAndLog("unknown", "") // which shows that it ran on
-	second := restore(t, backup, must(owedTo(backup, c.auditLogs[0], first.auditLogs[0])), 1, c.outOfReach())
-	if second.takesTokensOf(running) {
-		t.Error("the second rehearsal takes the running cluster's tokens")
+	second := plan(t, 1, c.behindFirewall(syscall.EHOSTUNREACH))
+	if err := second.found(backup, must(owedTo(backup, c.auditLogs[0], first.auditLogs[0]))); !strings.Contains(fmt.Sprint(err), asksForPurpose) {
+		t.Errorf("the second rehearsal gives %v", err)
 	}
 }
 
-func TestARehearsalThatCannotReachItsClusterRefusesThatClustersTokens(t *testing.T) {
+func TestARestoreThatCannotSeeWhetherItsClusterRunsAsksWhatItIsFor(t *testing.T) {
 	t.Parallel()
 	c := start(t, 1, node.Config{})
 	old, _ := c.nodes[0].Route.Map()
-	backup := c.backupFile()
-	cutOff := c.outOfReach()
+	file := c.backupFile()
+	remote := rewritten(t, file, func(m *backup.Manifest) { m.Members = []string{elsewhere} })
+	silent, refused := c.behindFirewall(syscall.EHOSTUNREACH), c.behindFirewall(syscall.ECONNREFUSED)
 	expect := func(what, backup string, as placement.Purpose, config node.Config, want string) {
 		t.Helper()
 		if got := restoreGives(t, old, backup, as, config); !strings.Contains(got, want) {
 			t.Errorf("%s: got %q, want %q", what, got, want)
 		}
 	}
-	expect("a rehearsal that is cut off", backup, "", cutOff, "takes tokens: false")
-	expect("the same, as it was told", backup, placement.Trial, cutOff, "takes tokens: false")
-	expect("one of an earlier release's backup", nameless(t, backup), placement.Trial, node.Config{}, "takes tokens: false")
-	expect("one with another cluster key", backup, "", node.Config{Secrets: []string{"another secret for tests"}}, "takes tokens: false")
-	expect("a replacement of a cluster that runs", backup, placement.Replacement, node.Config{}, "still runs")
+	expect("a rehearsal that is cut off", file, "", silent, asksForPurpose)
+	expect("one that a firewall refuses", remote, "", refused, asksForPurpose)
+	expect("the same, as it was told", remote, placement.Trial, refused, "takes tokens: false")
+	expect("one with another cluster key", file, "", node.Config{Secrets: []string{"another secret for tests"}}, "takes tokens: false")
+	expect("a replacement of a cluster that runs", file, placement.Replacement, node.Config{}, "still runs")
 	c.down()
 	// This is the first one's twin: the new node sees the same of a cluster whose machine is gone.
-	unsure := restore(t, backup, nil, 1, cutOff)
-	next, _ := unsure.nodes[0].Route.Map()
-	if next.Lineage.Trial || !next.Succeeds(old) || unsure.takesTokensOf(old) {
-		t.Errorf("a replacement on a new machine is %+v", next.Lineage)
+	expect("a replacement on a new machine", file, "", silent, asksForPurpose)
+	expect("the same, as it was told", file, placement.Replacement, silent, "takes tokens: true")
+	expect("a replacement of a cluster that has stopped on this machine", file, "", node.Config{}, "takes tokens: true")
+}
+
+// The backup names no node that the restore could ask. The refusal leaves the node fit for the next try.
+func TestARestoreOfAnEarlierReleasesBackupBesideItsClusterIsATrial(t *testing.T) {
+	t.Parallel()
+	old := nameless(t, start(t, 1, node.Config{}).backupFile())
+	c := plan(t, 1, node.Config{})
+	if err := c.found(old, nil); !strings.Contains(fmt.Sprint(err), asksForPurpose) {
+		t.Fatalf("with no purpose, the restore gives %v", err)
 	}
-	expect("the same, as it was told", backup, placement.Replacement, cutOff, "takes tokens: true")
-	expect("a replacement of a cluster that has stopped", backup, "", node.Config{}, "takes tokens: true")
-	old, backup = next, unsure.backupFile()
-	unsure.down()
-	expect("a replacement of the one that was unsure", backup, "", node.Config{}, "takes tokens: true")
+	c.restoreAs = placement.Trial
+	check(t, c.found(old, nil))
+	if m, _ := c.nodes[0].Route.Map(); !m.Lineage.Trial {
+		t.Error("the rehearsal takes itself for the replacement of a cluster that still runs")
+	}
 }
 
 func TestAnEdgeWhosePeersAreAllATrialsServesItOnlyIfItWasStartedForOne(t *testing.T) {
@@ -133,4 +148,12 @@ func TestAnEdgeWhosePeersAreAllATrialsServesItOnlyIfItWasStartedForOne(t *testin
 	trial.expectEdgeToRefuseTrial(config)
 	config.ServeTrial = true
 	check(t, must(node.Connect(trial.ctx, config)).Close())
+}
+
+// replace is restore with the operator's word that the backup's cluster has stopped.
+func replace(t *testing.T, backup string, erasures []byte, size int, config node.Config) *cluster {
+	c := plan(t, size, config)
+	c.restoreAs = placement.Replacement
+	check(t, c.found(backup, erasures))
+	return c
 }

@@ -78,6 +78,11 @@ func (c *cluster) expectEdgeToRefuseTrial(config node.Config) {
 
 // nameless returns a copy of a backup as a release before 4.0.0 wrote it, which does not say whose it is.
 func nameless(t *testing.T, path string) string {
+	return rewritten(t, path, func(m *backup.Manifest) { *m = backup.Manifest{Taken: m.Taken, FoundingShards: m.FoundingShards} })
+}
+
+// rewritten returns a copy of a backup with another manifest.
+func rewritten(t *testing.T, path string, change func(*backup.Manifest)) string {
 	from := must(backup.Open(path))
 	defer from.Close()
 	var snapshots []io.Reader
@@ -85,7 +90,9 @@ func nameless(t *testing.T, path string) string {
 		snapshots = append(snapshots, must(from.Snapshot(shard)))
 	}
 	var content bytes.Buffer
-	check(t, backup.Write(&content, backup.Manifest{Taken: from.Taken, FoundingShards: from.FoundingShards}, snapshots))
+	manifest := from.Manifest
+	change(&manifest)
+	check(t, backup.Write(&content, manifest, snapshots))
 	check(t, os.WriteFile(path+".old", content.Bytes(), 0o600))
 	return path + ".old"
 }
@@ -93,7 +100,7 @@ func nameless(t *testing.T, path string) string {
 func TestLeftoversStopBesideTheRestoreOfABackupThatNamesNoCluster(t *testing.T) {
 	t.Parallel()
 	old := nameless(t, start(t, 1, node.Config{}).backupFile())
-	c := restore(t, old, nil, 2, node.Config{})
+	c := replace(t, old, nil, 2, node.Config{})
 	leftOver := c.configs[1]
 	c.down()
 	c.configs = c.configs[:1]
