@@ -34,6 +34,7 @@ This needs an operator key.`,
 			count = cobra.MinimumNArgs(1)
 		}
 		var acceptLoss bool
+		var stopped []string
 		action := &cobra.Command{
 			Use: use, Short: short, Args: count,
 			RunE: func(cmd *cobra.Command, args []string) error {
@@ -49,6 +50,9 @@ This needs an operator key.`,
 				if acceptLoss {
 					params.Set("accept_loss", "true")
 				}
+				if len(stopped) > 0 {
+					params.Set("stopped", strings.Join(stopped, ","))
+				}
 				// One node's refusal must not keep the word from the others.
 				var failed error
 				for _, node := range args {
@@ -62,6 +66,7 @@ This needs an operator key.`,
 			// Ends an outage that a plain vouch cannot; no gain was measured. Off, as it gives up acknowledged reports.
 			// Turn it on only if the absent node will never return. See journal/bugs/vouch-damaged-log.md.
 			action.Flags().BoolVar(&acceptLoss, "accept-loss", false, "also for a node that has lost data: give up the reports that only an absent node holds")
+			action.Flags().Var((*items)(&stopped), "stopped", "absent `nodes` whose processes you know to have ended, and are not just cut off; status says which must be named")
 		}
 		cmd.AddCommand(action)
 	}

@@ -99,35 +99,42 @@ func printStatus(out io.Writer, status *dispatch.Status) error {
 
 // vouchAdvice says what to run, if some group is down because a node cannot prove that its disk is current.
 func vouchAdvice(status *dispatch.Status) string {
-	var waiting, lossy, absent []string
+	var waiting, lossy, absent, holders []string
 	for _, n := range status.Nodes {
 		down := func(s dispatch.ShardStatus) bool { return s.Leader == "" && slices.Contains(s.Replicas, n.Addr) }
 		switch {
 		case !n.Reachable:
 			absent = append(absent, n.Addr)
+			continue
 		case !n.NeedsVouch || !status.DirectoryLeaderless && !slices.ContainsFunc(status.Shards, down):
+			continue
 		case n.LostData:
 			lossy = append(lossy, n.Addr)
 		default:
 			waiting = append(waiting, n.Addr)
 		}
+		holders = append(holders, n.ReliesOn...)
 	}
-	const command = "  freezeframe member vouch "
+	command, caution := "  freezeframe member vouch ", ""
+	if holders = slices.Compact(slices.Sorted(slices.Values(holders))); len(holders) > 0 {
+		command += "--stopped " + strings.Join(holders, ",") + " "
+		caution = "Before you vouch, make sure that the process of " + strings.Join(holders, " and ") + " has ended, or that its machine is off. A node that is only cut off can cause a loss later.\n"
+	}
 	switch {
 	case len(waiting)+len(lossy) == 0:
 		return ""
 	case status.AgainstVouching() != "":
 		return "\n" + status.AgainstVouching() + ".\n"
 	case len(absent) == 0:
-		return "\nSome shards cannot tell whether they have lost reports. Unless a node is still starting, or cut off from the others, go on with what is left:\n" +
+		return "\n" + caution + "Some shards cannot tell whether they have lost reports. Unless a node is still starting, or cut off from the others, go on with what is left:\n" +
 			command + strings.Join(slices.Concat(waiting, lossy), " ") + "\n"
 	}
-	advice := fmt.Sprintf("\nSome shards are down until %s is back, and that is the safe way to bring them up.\n", strings.Join(absent, " and "))
+	advice := fmt.Sprintf("\nSome shards are down until %s is back, and that is the safe way to bring them up.\n", strings.Join(absent, " and ")) + caution
 	if len(waiting) > 0 {
 		advice += "If that cannot be, and each node below has the disk that it stopped with (no snapshot, no copy), run:\n" + command + strings.Join(waiting, " ") + "\n"
 	}
 	if len(lossy) > 0 {
-		advice += "Each node below has lost data, so an absent one may be alone in holding acknowledged reports. If it is gone for good, give those up with:\n" +
+		advice += "Each node below has lost data, so an absent one may be alone in holding acknowledged reports. If it has stopped and is gone for good, give those up with:\n" +
 			command + "--accept-loss " + strings.Join(lossy, " ") + "\n"
 	}
 	return advice

@@ -50,3 +50,19 @@ func TestStatusAdvisesNoVouchBesideAnotherCluster(t *testing.T) {
 		t.Errorf("status advises:%s", advice)
 	}
 }
+
+func TestStatusPrintsAVouchThatNamesTheAbsentHolders(t *testing.T) {
+	status := &dispatch.Status{
+		Nodes: []dispatch.NodeStatus{
+			{Node: dispatch.Node{Addr: "a"}},
+			{Node: dispatch.Node{Addr: "b"}, Reachable: true, NeedsVouch: true, ReliesOn: []string{"a", "d"}},
+			{Node: dispatch.Node{Addr: "c"}, Reachable: true, NeedsVouch: true, ReliesOn: []string{"a"}},
+			{Node: dispatch.Node{Addr: "d"}},
+		},
+		DirectoryLeaderless: true,
+	}
+	advice := vouchAdvice(status)
+	if !strings.Contains(advice, "\n  freezeframe member vouch --stopped a,d b c\n") || !strings.Contains(advice, "the process of a and d has ended") {
+		t.Errorf("status advises:%s", advice)
+	}
+}

@@ -21,6 +21,8 @@ type Description struct {
 	NeedsVouch bool
 	// LostData means that some such copy has lost data which the absent peer may hold.
 	LostData bool
+	// ReliesOn has the addresses of the absent nodes that a vouch must name as stopped.
+	ReliesOn []string `cbor:",omitempty"`
 	// Halted counts the copies that a panic has stopped.
 	Halted int
 	// Faults describes the work that fails, though the node serves.

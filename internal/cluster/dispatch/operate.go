@@ -69,6 +69,8 @@ type NodeStatus struct {
 	NeedsVouch bool `json:"needs_vouch,omitzero"`
 	// LostData means that some such copy has lost data which the absent peer may hold.
 	LostData bool `json:"lost_data,omitzero"`
+	// ReliesOn has the addresses of the absent nodes that a vouch for this one must name as stopped.
+	ReliesOn []string `json:"relies_on,omitzero"`
 	// OtherCluster means that a node of another cluster answers at its address.
 	OtherCluster bool `json:"other_cluster,omitzero"`
 	// Halted counts the copies that a panic has stopped.
@@ -226,7 +228,7 @@ func againstVouching(taken []string) string {
 // advise adds what the map and a node's description show.
 func (n *NodeStatus) advise(m *placement.Map, d *Description) {
 	if d != nil {
-		n.LostData, n.Halted, n.Failing = d.LostData, d.Halted, len(d.Faults) > 0
+		n.LostData, n.ReliesOn, n.Halted, n.Failing = d.LostData, d.ReliesOn, d.Halted, len(d.Faults) > 0
 		n.NeedsVouch, n.Warnings = d.NeedsVouch, slices.Concat(d.Faults, d.Warnings, m.Settings.Warnings(d.Flags))
 	}
 	if percent := m.PercentAfterDeath(n.Node); percent > placement.OverloadPercent {
@@ -270,23 +272,4 @@ func (c *Client) change(ctx context.Context, change placement.Change) error {
 		}
 		return err
 	})
-}
-
-// Vouch tells the node at addr that its disk is not an old copy, so that it
-// stops waiting for absent peers. It returns the groups that were waiting.
-func (c *Client) Vouch(ctx context.Context, addr string) ([]uint32, error) {
-	return c.vouch(ctx, addr, Vouch{})
-}
-
-// AcceptLoss is Vouch for a node that has lost data. What only its absent peers hold is given up.
-func (c *Client) AcceptLoss(ctx context.Context, addr string) ([]uint32, error) {
-	return c.vouch(ctx, addr, Vouch{AcceptLoss: true})
-}
-
-func (c *Client) vouch(ctx context.Context, addr string, word Vouch) ([]uint32, error) {
-	groups, err := rpc.Ask[[]uint32](ctx, c.config.Peers, addr, MethodVouch, word)
-	if err != nil {
-		return nil, err
-	}
-	return *groups, nil
 }

@@ -22,6 +22,8 @@ const (
 type Vouch struct {
 	// AcceptLoss also gives up what the node has lost, and only absent nodes hold.
 	AcceptLoss bool `cbor:",omitempty"`
+	// Stopped are absent nodes whose processes the operator knows to have ended.
+	Stopped []placement.NodeID `cbor:",omitempty"`
 }
 
 // Poll asks a node how it is.

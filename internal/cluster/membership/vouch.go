@@ -6,25 +6,18 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"example.com/freezeframe/internal/cluster/dispatch"
 	"example.com/freezeframe/internal/cluster/placement"
-	"example.com/freezeframe/internal/cluster/rpc"
 	"example.com/freezeframe/internal/lib/apierr"
 )
 
-const (
-	// namedGroups is how many groups a message lists.
-	namedGroups = 5
-	// refusalPatience is two round trips between far regions. A machine refuses a connection in one.
-	refusalPatience = 500 * time.Millisecond
-)
+// namedGroups is how many groups a message lists.
+const namedGroups = 5
 
 // vouch passes an operator's word to every copy, and returns the groups that were waiting. It fails
-// if some group stays down because the word does not cover a loss. The others go on all the same.
+// if some group stays down because the word does not cover a loss, or the holder of an anchor. The others go on all the same.
 func (h *Host) vouch(ctx context.Context, request *dispatch.Vouch) (waiting []uint32, _ error) {
-	stopped := h.stoppedNodes(ctx)
 	if !request.AcceptLoss {
 		if err := h.route.CheckVouch(ctx); err != nil {
 			return nil, err
@@ -35,35 +28,36 @@ func (h *Host) vouch(ctx context.Context, request *dispatch.Vouch) (waiting []ui
 	}
 	groups := h.node.Groups()
 	var refused, unreadable, held []uint32
-	var heldFor time.Duration
 	for _, number := range slices.Sorted(maps.Keys(groups)) {
 		g := groups[number]
-		g.NoteStopped(stopped)
 		vouch := g.Vouch
 		if request.AcceptLoss {
 			vouch = g.AcceptLoss
 		}
 		if g.Wait().Unreadable {
-			vouch()
+			vouch(request.Stopped...)
 			unreadable = append(unreadable, number)
 			continue
 		}
-		if !vouch() {
+		if !vouch(request.Stopped...) {
 			continue
 		}
-		if wait := g.Wait(); wait.Lossy && (wait.Curable || request.AcceptLoss) {
+		wait := g.Wait()
+		if wait.Lossy && (wait.Curable || request.AcceptLoss) {
 			refused = append(refused, number)
-		} else if wait.Held > 0 && wait.Curable {
-			held, heldFor = append(held, number), max(heldFor, wait.Held)
+		}
+		if wait.Holder != 0 && wait.Curable {
+			held = append(held, number)
 		}
 		waiting = append(waiting, number)
 	}
 	switch {
 	case len(unreadable) > 0 && !request.AcceptLoss:
 		return nil, apierr.New(apierr.Conflict, "node %s %s", h.addr, describeUnreadable(unreadable))
-	case len(refused) == 0 && len(held) > 0:
-		return nil, apierr.New(apierr.Conflict, "node %s cannot go on with %s yet: the absent node may only be cut off, and would then let an old copy of this disk pass. "+
-			"Give the vouch again in %v, or as soon as that node's machine refuses connections", h.addr, listGroups(held), nextSecond(heldFor))
+	case len(held) > 0 && (len(refused) == 0 || request.AcceptLoss):
+		holders := h.absentHolders()
+		return nil, apierr.New(apierr.Conflict, "node %s cannot go on with %s yet, as it last relied on %s alone. A node that is only cut off would later let an old copy of this disk pass. "+
+			"Make sure that its process has ended, and give the vouch again with --stopped %s", h.addr, listGroups(held), strings.Join(holders, " and "), strings.Join(holders, ","))
 	case len(refused) == 0:
 		return append(waiting, unreadable...), nil
 	case request.AcceptLoss:
@@ -85,20 +79,17 @@ func (h *Host) beforeVouch() error {
 	return h.config.BeforeVouch(lostData)
 }
 
-// stoppedNodes returns the members whose machines say that they do not run.
-func (h *Host) stoppedNodes(ctx context.Context) (stopped []placement.NodeID) {
-	ctx, cancel := context.WithTimeout(ctx, refusalPatience)
-	defer cancel()
+// absentHolders returns the addresses of the nodes that a vouch must name as stopped.
+func (h *Host) absentHolders() (addrs []string) {
 	m, _ := h.route.Map()
-	for i, presence := range h.config.Peers.Probe(ctx, m.Addresses()) {
-		if presence == rpc.Closed {
-			stopped = append(stopped, m.Nodes[i].ID)
+	for _, g := range h.node.Groups() {
+		if holder := m.Node(g.Wait().Holder); holder != nil {
+			addrs = append(addrs, holder.Addr)
 		}
 	}
-	return stopped
+	slices.Sort(addrs)
+	return slices.Compact(addrs)
 }
-
-func nextSecond(d time.Duration) time.Duration { return d.Truncate(time.Second) + time.Second }
 
 func describeUnreadable(numbers []uint32) string {
 	return "cannot read its log of " + listGroups(numbers) + ". Nothing is lost, and it goes on once the disk works"
@@ -119,14 +110,11 @@ func listGroups(numbers []uint32) string {
 func (h *Host) describeTrouble(d *dispatch.Description) {
 	groups := h.node.Groups()
 	var lossy, unreadable []uint32
-	var heldFor time.Duration
 	for _, number := range slices.Sorted(maps.Keys(groups)) {
 		wait := groups[number].Wait()
 		d.NeedsVouch = d.NeedsVouch || wait.Long
 		if wait.Long && wait.Lossy {
 			lossy = append(lossy, number)
-		} else if wait.Long && wait.Curable {
-			heldFor = max(heldFor, wait.Held)
 		}
 		if wait.Unreadable {
 			unreadable = append(unreadable, number)
@@ -140,8 +128,8 @@ func (h *Host) describeTrouble(d *dispatch.Description) {
 	if d.LostData {
 		d.Warnings = append(d.Warnings, "it has lost data of "+listGroups(lossy)+", and waits for the nodes that may hold it")
 	}
-	if heldFor > 0 {
-		d.Warnings = append(d.Warnings, fmt.Sprintf("a vouch for it is refused for another %v, unless the absent node's machine refuses connections", nextSecond(heldFor)))
+	if d.NeedsVouch {
+		d.ReliesOn = h.absentHolders()
 	}
 	if len(unreadable) > 0 {
 		d.Warnings = append(d.Warnings, "it "+describeUnreadable(unreadable))

@@ -393,7 +393,7 @@ func TestNoVouchIsTakenBesideAnotherClusterThatIsSlow(t *testing.T) {
 }
 
 // The node was anchored to one that is now silent, and the third is back.
-func TestStatusSaysThatAVouchMustWait(t *testing.T) {
+func TestAVouchMustNameTheAbsentHolderAsStopped(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, nil)
 	third, restarted, holder := c.nodes[0], c.nodes[1], c.nodes[2]
@@ -403,16 +403,26 @@ func TestStatusSaysThatAVouchMustWait(t *testing.T) {
 	c.stop(restarted)
 	c.net.isolate(holder.name)
 	c.start(third, restarted)
-	c.eventually(func() error {
-		if _, err := c.route.Vouch(c.ctx(patience), restarted.name); !apierr.Is(err, apierr.Conflict) {
-			return fmt.Errorf("the vouch is not refused: %w", err)
-		}
-		return nil
-	})
-	c.eventually(func() error {
-		if said := c.needsVouch(restarted).Warnings; !strings.Contains(strings.Join(said, " "), "a vouch for it is refused") {
-			return fmt.Errorf("status says only: %q", said)
-		}
-		return nil
-	})
+	expectRefusal := func(want string, stopped ...string) {
+		t.Helper()
+		c.eventually(func() error {
+			if _, err := c.route.Vouch(c.ctx(patience), restarted.name, stopped...); !strings.Contains(fmt.Sprint(err), want) {
+				return fmt.Errorf("the vouch is not refused with %q: %w", want, err)
+			}
+			return nil
+		})
+	}
+	expectRefusal("--stopped " + holder.name)
+	c.kill(holder)
+	c.net.heal()
+	expectRefusal("--stopped " + holder.name) // A port that refuses shows nothing.
+	expectRefusal("but it answers", holder.name, third.name)
+	expectRefusal("no node of the cluster", "mistyped")
+	if named := c.needsVouch(restarted).ReliesOn; !slices.Equal(named, []string{holder.name}) {
+		t.Errorf("status asks for %q to be named", named)
+	}
+	must(c.route.Vouch(c.ctx(patience), restarted.name, holder.name))
+	c.vouch(third)
+	c.write(1)
+	c.verify()
 }

@@ -18,7 +18,7 @@ import (
 //
 // A copy anchors itself as it stops, and when the third voter has long been silent. Invariant: while a peer holds an
 // anchor, every process of that copy ignores all other voters. Neither side writes an anchor to disk, where it could be copied.
-// Only a vouch ends an anchor without the peer, and anchor_lapse.go keeps the invariant through that.
+// Only a vouch ends an anchor without the peer, and anchor_holder.go keeps the invariant through that.
 //
 // The peer drops its holds when it learns that the voters have changed. Replacing the peer takes two such changes, and
 // neither can commit without it. So by the time that the map retires it, it holds nothing, and the copy needs no release.
@@ -35,7 +35,7 @@ const (
 	answerTicks = leaderlessTicks
 	// Up to mostMissedTicks in a row count toward a peer's silence. A longer gap is a pause, in which the copy could hear nobody.
 	mostMissedTicks = 20
-	// A process that has stood still for overruledTicks may have missed a vouch that accepts a loss, which does not wait for the anchors that it holds.
+	// A process that has stood still for overruledTicks may have been given up for gone, in a vouch for a copy whose log no longer names it as the holder.
 	overruledTicks = 100
 )
 
@@ -76,13 +76,16 @@ type anchoring struct {
 	// holds has an entry with only an id for each offer that has not been taken up.
 	holds     map[placement.ReplicaID]anchor
 	returning returning
-	renewals  renewals
+	// takenAt is when each hold was offered or last renewed. See anchor_lapse.go.
+	takenAt map[placement.ReplicaID]time.Time
+	// stopped are the nodes that an operator has named as stopped since the copy last sent or inherited an anchor.
+	stopped []placement.NodeID
 }
 
-func newAnchoring(now time.Time) anchoring {
+func newAnchoring() anchoring {
 	return anchoring{
 		heardAt: map[placement.ReplicaID]int{}, holds: map[placement.ReplicaID]anchor{},
-		renewals: renewals{sentAt: now, takenAt: map[placement.ReplicaID]time.Time{}},
+		takenAt: map[placement.ReplicaID]time.Time{},
 	}
 }
 
@@ -199,7 +202,7 @@ func (g *Group) sendAnchor() {
 	g.recordAnchor()
 	send := func() {
 		if m.kind == msgAnchor {
-			a.renewals.sentAt, a.renewals.stopped = g.node.config.now(), nil
+			a.stopped = nil
 		}
 		g.send(m)
 	}
@@ -218,7 +221,7 @@ func (g *Group) receiveAnchor(m *message) {
 		able := g.mayAnchor() && g.members.votes(m.from) && !g.node.stopping.Load()
 		if able && hold.id == 0 && m.hint != 0 {
 			hold.id = g.random.Uint64() | 1
-			a.holds[m.from], a.renewals.takenAt[m.from] = hold, g.node.config.now()
+			a.holds[m.from], a.takenAt[m.from] = hold, g.node.config.now()
 		}
 		g.send(message{kind: msgAnchorOffer, to: m.from, hint: m.hint, index: hold.id, reject: !able, commit: a.stanceToward(m.from)})
 	case msgAnchorOffer:
@@ -231,7 +234,7 @@ func (g *Group) receiveAnchor(m *message) {
 	case msgAnchor:
 		theirs := decodeAnchor(m)
 		if theirs.id == hold.id && hold.id != 0 {
-			a.holds[m.from], a.renewals.takenAt[m.from] = theirs, g.node.config.now()
+			a.holds[m.from], a.takenAt[m.from] = theirs, g.node.config.now()
 		}
 		g.send(message{kind: msgAnchorState, to: m.from, index: theirs.id, reject: theirs.id != hold.id})
 	case msgAnchorRelease:
@@ -272,6 +275,7 @@ func (g *Group) holdFor(id placement.ReplicaID) []*pb.Entry {
 func (g *Group) inherit(peer placement.ReplicaID, inherited anchor) {
 	a := &g.anchoring
 	a.peer, a.anchor, a.phase, a.answerBy = peer, inherited, held, g.ticks+answerTicks+g.node.trips(4)
+	a.stopped = nil
 	g.recordAnchor()
 	for _, id := range g.others(g.members.voters) {
 		if _, heard := a.heardAt[id]; !heard {

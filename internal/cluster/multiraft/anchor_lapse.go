@@ -11,43 +11,31 @@ import (
 	"example.com/freezeframe/internal/lib/sleep"
 )
 
-// A vouch lets an anchored copy work with the third voter, without the word of the peer that holds its anchor. If that
-// peer is only cut off, it would later hand the anchor to a process on an old disk, and those two would lack what was
-// acknowledged meanwhile. Nothing can tell it of the vouch: all that it sees is that the copy is away, as in a restart.
-//
-// So a hold lapses unless the copy renews it, and a vouch waits until every hold that an absent peer may have has lapsed.
-// Most vouches need not wait. The copy's log says where it was anchored, and the operator has just vouched for that
-// log. A peer that is seen not to run holds nothing either. Likewise no hold need lapse while its copy is seen not to
-// run, since a vouch's wait begins only with the next start.
+// A node of release 4.0.0 does not ask the operator about its anchor's holder. It takes a vouch once holdLife has
+// passed, and counts on the hold having lapsed by then. So holds still lapse while the cluster may have such a node.
+// None need lapse while its copy is seen not to run, since that node's wait begins only with its next start.
 
 const (
-	// holdLife outlasts a machine's reboot. A copy whose machine is silent for longer must hear both peers again.
+	// lastingHoldsFrom is the cluster version from which no hold lapses.
+	lastingHoldsFrom = placement.VersionOfRelease5
+	// holdLife is for how long a hold outlasts its last renewal until then.
 	holdLife = 5 * time.Minute
-	// lapseSlack covers a renewal that is slow to arrive, and clocks that run at different rates.
-	lapseSlack = 15 * time.Second
 )
 
-// renewals is what a copy knows of when holds lapse.
-type renewals struct {
-	// sentAt is when it last sent its anchor, or else when it started, as an earlier process may have sent one until then.
-	sentAt time.Time
-	// stopped are the nodes that have been seen not to run since.
-	stopped []placement.NodeID
-	// takenAt is when each of its own holds was offered or last renewed.
-	takenAt map[placement.ReplicaID]time.Time
-}
+func (n *Node) holdsLapse() bool { return n.view.Load().layout.ClusterVersion() < lastingHoldsFrom }
 
 // dropIfLapsed comes before every use of a hold. The wall clock counts too, as only it runs while a machine is suspended.
 func (g *Group) dropIfLapsed(of placement.ReplicaID) {
-	now, taken := g.node.config.now(), g.anchoring.renewals.takenAt[of]
-	if max(now.Sub(taken), now.Round(0).Sub(taken)) >= g.node.config.holdLife {
+	now, taken := g.node.config.now(), g.anchoring.takenAt[of]
+	age := max(now.Sub(taken), now.Round(0).Sub(taken))
+	if g.node.holdsLapse() && age >= g.node.config.holdLife {
 		delete(g.anchoring.holds, of)
 	}
 }
 
-// extendHolds keeps the holds of the copies whose machines refuse connections, until ctx ends.
+// extendHolds keeps the holds of the copies whose machines refuse connections, until ctx ends or none can lapse.
 func (n *Node) extendHolds(ctx context.Context) {
-	for sleep.For(ctx, holdLife/10) {
+	for sleep.For(ctx, holdLife/10) && n.holdsLapse() {
 		var copies []placement.ReplicaID
 		for _, g := range n.Groups() {
 			g.do(func() { copies = slices.AppendSeq(copies, maps.Keys(g.anchoring.holds)) })
@@ -68,39 +56,12 @@ func (n *Node) extendHolds(ctx context.Context) {
 func (n *Node) extendHoldsOf(stopped placement.NodeID, at time.Time) {
 	for _, g := range n.Groups() {
 		g.do(func() {
-			for id, taken := range g.anchoring.renewals.takenAt {
+			for id, taken := range g.anchoring.takenAt {
 				if id.Node() == stopped && taken.Before(at) {
 					g.dropIfLapsed(id)
-					g.anchoring.renewals.takenAt[id] = at
+					g.anchoring.takenAt[id] = at
 				}
 			}
 		})
 	}
-}
-
-// recordAnchor notes in the log where the copy is anchored.
-func (g *Group) recordAnchor() {
-	if at := uint64(g.anchoring.peer.Node()); at != g.state.AnchoredAt {
-		g.state.AnchoredAt = at
-		g.save()
-	}
-}
-
-// heldFor returns for how much longer a peer that is not present may hold the copy's anchor.
-func (g *Group) heldFor(present map[placement.ReplicaID]testimony) time.Duration {
-	a, holder := &g.anchoring, placement.NodeID(g.state.AnchoredAt)
-	if holder == 0 || slices.Contains(a.renewals.stopped, holder) {
-		return 0
-	}
-	for id := range present {
-		if id.Node() == holder {
-			return 0
-		}
-	}
-	return max(0, g.node.config.holdLife+lapseSlack-g.node.config.now().Sub(a.renewals.sentAt))
-}
-
-// NoteStopped tells the copy of nodes that have just been seen not to run, so that a vouch does not wait for their holds.
-func (g *Group) NoteStopped(nodes []placement.NodeID) {
-	g.do(func() { g.anchoring.renewals.stopped = nodes })
 }

@@ -9,7 +9,7 @@ import (
 	"example.com/freezeframe/internal/cluster/placement"
 )
 
-// An operator releases b from its anchor at c, rightly, while c is cut off. c comes back, and all three work together for a long time.
+// An operator releases b from its anchor at c, and takes c for stopped while it is only cut off. c comes back, and all three work together for a long time.
 // Later b loses its disk while a is down and c is behind. b must wait for a, as it does in a cluster that never had a vouch.
 func TestAnAnchorThatAVouchOverruledIsNotHandedBackLater(t *testing.T) {
 	for name, overrule := range map[string]func(s *simulation, b *host){
@@ -21,8 +21,7 @@ func TestAnAnchorThatAVouchOverruledIsNotHandedBackLater(t *testing.T) {
 				a, b, c := s.strand()
 				overrule(s, b)
 				s.until("it asks for an operator", b.group().NeedsVouch)
-				c.node.config.holdLife = holdLife
-				b.group().AcceptLoss() // which does not wait for the hold to lapse; b has the disk that it always had
+				b.group().Vouch(c.group().id.Node()) // b has the disk that it always had
 				s.run(100)
 				s.heal()
 				s.expectProgress()

@@ -45,7 +45,7 @@
 // That would make a restart wait for a dead peer. To avoid it, a copy anchors itself beforehand: it tells one peer
 // where its log ends, and ignores the other until it is released (anchor.go). Every majority that counts the copy then
 // includes the first peer, whose word alone ends the quarantine. The anchor is kept only in memory, where no snapshot
-// of a disk can bring it back. It lapses if the copy stays away, so that a vouch can outwait it (anchor_lapse.go).
+// of a disk can bring it back. A vouch ends it only on the operator's word that the peer has stopped (anchor_holder.go).
 //
 // # Vouches and eras
 //

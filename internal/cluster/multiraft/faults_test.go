@@ -329,7 +329,8 @@ func TestAnOperatorCanReleaseAnAnchor(t *testing.T) {
 		s.run(4 * simulatedAnchorTicks)
 		s.crash(c)
 		s.heal()
-		s.vouchUntilTaken(b)
+		s.until("it asks for an operator", b.group().NeedsVouch)
+		s.vouchAsAdvised(b, (*Group).Vouch)
 		s.expectProgress()
 	})
 }

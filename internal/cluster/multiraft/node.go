@@ -272,7 +272,7 @@ func (n *Node) newGroup(number uint32, log *wal.Log, want *placement.Group) *Gro
 		seed = n.config.simulated.Uint64
 	}
 	g := &Group{
-		random: rand.New(rand.NewPCG(seed(), seed())), anchoring: newAnchoring(n.config.now()), eras: eraCheck{cut: map[uint64]uint64{}},
+		random: rand.New(rand.NewPCG(seed(), seed())), anchoring: newAnchoring(), eras: eraCheck{cut: map[uint64]uint64{}},
 		node: n, number: number, id: placement.ReplicaID(state.Owner), log: log, want: want,
 		logger: slog.With("node", n.config.addr, "group", placement.GroupName(number)),
 		wake:   make(chan struct{}, 1), done: make(chan struct{}),

@@ -1,10 +1,10 @@
 package multiraft
 
 import (
+	"slices"
 	"testing"
 
 	"example.com/freezeframe/internal/cluster/placement"
-	"example.com/freezeframe/internal/lib/knownbug"
 )
 
 // strand leaves b anchored to c, which is cut off, and in touch with a.
@@ -20,71 +20,117 @@ func (s *simulation) strand() (a, b, c *host) {
 	return a, b, c
 }
 
-// vouchUntilTaken gives the vouch in every tick, so that it is acted on as early as it can be.
-func (s *simulation) vouchUntilTaken(h *host) {
-	s.until("it asks for an operator", h.group().NeedsVouch)
-	s.until("the vouch is taken", func() bool { return !h.group().Vouch() })
-}
-
-// c is cut off from before the vouch until after the rollback.
-func TestAPeerThatMissedAVouchLetsNoRolledBackCopyThrough(t *testing.T) {
-	for name, vouch := range map[string]func(s *simulation, b *host){
-		"b was stranded": (*simulation).vouchUntilTaken,
-		"b restarted":    func(s *simulation, b *host) { s.crash(b); s.start(b); s.vouchUntilTaken(b) },
-	} {
-		t.Run(name, func(t *testing.T) { rollBackAfterAVouch(t, vouch, func(*Group) {}) })
-	}
-}
-
-// To a and b, this is the twin of TestAVouchDoesNotWaitForTheHoldOfAPeerThatHasStopped. See journal/bugs/stale-anchor.md.
-func TestAPeerBehindAFirewallThatRefusesLetsNoRolledBackCopyThrough(t *testing.T) {
-	if knownbug.Expect(t, "without what was acknowledged") {
+// vouchAsAdvised stops the node that h relies on, if there is one, and names it in the vouch. That node is started again if it ran.
+func (s *simulation) vouchAsAdvised(h *host, vouch vouching) {
+	holder := s.layout.Node(h.group().Wait().Holder)
+	if holder == nil {
+		vouch(h.group())
 		return
 	}
-	rollBackAfterAVouch(t, func(s *simulation, b *host) {
-		b.group().NoteStopped([]placement.NodeID{b.group().anchoring.peer.Node()})
-		s.vouchUntilTaken(b)
-	}, func(*Group) {})
+	absent := s.hosts[slices.IndexFunc(s.hosts, func(h *host) bool { return addressOf(h.number) == holder.Addr })]
+	ran := absent.node != nil
+	s.crash(absent)
+	vouch(h.group(), holder.ID)
+	if ran {
+		s.start(absent)
+	}
 }
 
-// A vouch that accepts a loss waits for no hold to lapse.
-func TestAPeerThatSleptThroughAVouchLetsNoRolledBackCopyThrough(t *testing.T) {
-	acceptLoss := func(_ *simulation, b *host) { b.group().AcceptLoss() }
-	rollBackAfterAVouch(t, acceptLoss, func(c *Group) { c.notePause(overruledTicks) })
+// vouching is Group.Vouch or Group.AcceptLoss.
+type vouching func(g *Group, stopped ...placement.NodeID) (waiting bool)
+
+// eachWayToWait runs a scene in which b waits for c, its anchor's holder, which is cut off.
+func eachWayToWait(t *testing.T, scene func(s *simulation, a, b, c *host)) {
+	for name, restarts := range map[string]bool{"b was stranded": false, "b restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			simulateLong(t, func(s *simulation) {
+				a, b, c := s.strand()
+				if restarts {
+					s.crash(b)
+					s.start(b)
+				}
+				s.until("it asks for an operator", b.group().NeedsVouch)
+				scene(s, a, b, c)
+			})
+		})
+	}
 }
 
-func rollBackAfterAVouch(t *testing.T, vouch func(s *simulation, b *host), onReturn func(c *Group)) {
-	simulateLong(t, func(s *simulation) {
-		a, b, c := s.strand()
-		c.node.config.holdLife += lapseSlack // as if b's last renewal had been as slow as it may be
-		s.until("it asks for an operator", b.group().NeedsVouch)
+// rollBack puts b back to an old disk as a dies and the cut heals.
+func (s *simulation) rollBack(a, b *host, old disk) {
+	s.crash(a)
+	s.crash(b)
+	s.heal()
+	acked := s.acks
+	b.disk, s.forked = old, true
+	s.start(b)
+	s.run(200)
+	if len(s.acks) > len(acked) && !b.group().apply.machine.(*list).hasAll(acked) {
+		s.t.Fatal("the group went on without what was acknowledged")
+	}
+}
+
+func (s *simulation) awaitAcks() {
+	before := len(s.acks)
+	s.until("the two have gone on", func() bool { return len(s.acks) > before+5 })
+}
+
+// c is cut off from before the vouch until after the rollback. The operator stops it, as the vouch demands.
+func TestAPeerThatMissedAVouchLetsNoRolledBackCopyThrough(t *testing.T) {
+	eachWayToWait(t, func(s *simulation, a, b, _ *host) {
 		old := b.disk.clone()
-		vouch(s, b)
-		before := len(s.acks)
-		s.until("a and b have gone on", func() bool { return len(s.acks) > before+5 })
+		s.vouchAsAdvised(b, (*Group).Vouch)
+		s.awaitAcks()
+		s.rollBack(a, b, old)
+	})
+}
 
-		s.crash(a)
-		s.crash(b)
+// c runs on, though nothing that a or b can see shows that. No vouch is taken, however long the operator tries, unless it names c.
+func TestAPeerBehindAFirewallThatRefusesLetsNoRolledBackCopyThrough(t *testing.T) {
+	eachWayToWait(t, func(s *simulation, a, b, c *host) {
+		old := b.disk.clone()
+		for range 2 * simulatedHoldLife / tick {
+			b.group().Vouch()
+			b.group().AcceptLoss(a.group().id.Node())
+			s.run(1)
+		}
+		if wait := b.group().Wait(); !wait.Long || wait.Holder != c.group().id.Node() {
+			s.t.Fatalf("the vouch was taken, or does not ask for the holder: %+v", wait)
+		}
+		s.rollBack(a, b, old)
+		s.start(a)
+		s.expectProgress()
+	})
+}
+
+func TestAGroupWhoseVouchWasRefusedResumesWhenTheCutHeals(t *testing.T) {
+	eachWayToWait(t, func(s *simulation, _, b, _ *host) {
+		b.group().Vouch()
 		s.heal()
-		onReturn(c.group())
-		acked := s.acks
-		b.disk, s.forked = old, true
-		s.start(b)
-		s.run(200)
-		if len(s.acks) > len(acked) && !b.group().apply.machine.(*list).hasAll(acked) {
-			s.t.Fatal("the group went on without what was acknowledged")
+		s.expectProgress()
+		if era(b.group().state.Term) != 0 {
+			s.t.Error("the vouch was acted on")
 		}
 	})
 }
 
-func TestAVouchDoesNotWaitForTheHoldOfAPeerThatHasStopped(t *testing.T) {
-	simulateLong(t, func(s *simulation) {
-		_, b, c := s.strand()
+// The operator is mistaken: c only stands still.
+func TestAPeerThatSleptThroughAVouchLetsNoRolledBackCopyThrough(t *testing.T) {
+	eachWayToWait(t, func(s *simulation, a, b, c *host) {
+		old := b.disk.clone()
+		b.group().Vouch(c.group().id.Node())
+		s.awaitAcks()
+		c.group().notePause(overruledTicks)
+		s.rollBack(a, b, old)
+	})
+}
+
+func TestAVouchThatNamesTheHolderAsStoppedIsTakenAtOnce(t *testing.T) {
+	eachWayToWait(t, func(s *simulation, _, b, c *host) {
 		stopped := c.group().id.Node()
 		s.crash(c)
-		s.until("it asks for an operator", b.group().NeedsVouch)
-		b.group().NoteStopped([]placement.NodeID{stopped})
-		b.group().Vouch()
+		s.until("a majority answers", func() bool { return b.group().Wait().Curable })
+		b.group().Vouch(stopped)
 		if b.group().NeedsVouch() {
 			s.t.Fatalf("it still waits: %+v", b.group().Wait())
 		}
@@ -92,8 +138,50 @@ func TestAVouchDoesNotWaitForTheHoldOfAPeerThatHasStopped(t *testing.T) {
 	})
 }
 
+// c has been named as stopped once, and has come back since.
+func TestAnOperatorsWordCoversNoLaterAnchor(t *testing.T) {
+	eachWayToWait(t, func(s *simulation, a, b, c *host) {
+		s.vouchAsAdvised(b, (*Group).Vouch)
+		s.heal()
+		s.expectProgress()
+		s.isolate(a)
+		b.node.config.anchorTicks = simulatedAnchorTicks
+		s.until("b is anchored at c again", func() bool {
+			return b.group().anchoring.peer == c.group().id && b.group().anchoring.phase == held
+		})
+		b.node.config.anchorTicks = anchorTicks
+		s.heal()
+		s.isolate(c)
+		s.until("it asks for an operator", b.group().NeedsVouch)
+		if b.group().Vouch(); !b.group().NeedsVouch() {
+			s.t.Fatal("the vouch was taken")
+		}
+	})
+}
+
+// amidUpgrade takes the cluster for one that may have a node of release 4.0.0.
+func (s *simulation) amidUpgrade() {
+	s.layout.Upgraded = placement.LeastClusterVersion
+	for _, h := range s.hosts {
+		h.disk.layout.Upgraded = placement.LeastClusterVersion
+	}
+}
+
+// b acts as release 4.0.0 does: it waits for the hold to lapse, and then takes the vouch though c runs.
+func TestAHoldLapsesWhileACopyOfRelease4MayCountOnThat(t *testing.T) {
+	eachWayToWait(t, func(s *simulation, a, b, c *host) {
+		s.amidUpgrade()
+		old := b.disk.clone()
+		s.run(int(simulatedHoldLife / tick))
+		b.group().Vouch(c.group().id.Node())
+		s.awaitAcks()
+		s.rollBack(a, b, old)
+	})
+}
+
 func TestAHoldLastsForAsLongAsItIsRenewed(t *testing.T) {
 	simulateLong(t, func(s *simulation) {
+		s.amidUpgrade()
 		dead, b, c := s.cast()
 		s.crash(dead)
 		s.run(4 * simulatedAnchorTicks)
@@ -110,6 +198,7 @@ func TestAHoldLastsForAsLongAsItIsRenewed(t *testing.T) {
 
 func TestAHoldLastsForAsLongAsItsCopyIsSeenNotToRun(t *testing.T) {
 	simulateLong(t, func(s *simulation) {
+		s.amidUpgrade()
 		dead, b, c := s.cast()
 		s.crash(dead)
 		s.run(4 * simulatedAnchorTicks)
@@ -124,20 +213,18 @@ func TestAHoldLastsForAsLongAsItsCopyIsSeenNotToRun(t *testing.T) {
 	})
 }
 
-// To b and c, this is the twin of TestAPeerThatMissedAVouchLetsNoRolledBackCopyThrough. See journal/bugs/stale-anchor.md.
+// To b and c, this is the twin of a rollback after a vouch that c has missed. See journal/bugs/stale-anchor.md.
 func TestACopyWhoseMachineWasLongSilentNeedsNoOperatorBesideADeadPeer(t *testing.T) {
-	if knownbug.Expect(t, "it needs an operator") {
-		return
-	}
 	s := newSimulation(t, 0)
 	a, b, _ := s.strand()
 	s.crash(a)
 	s.crash(b)
-	s.run(int((simulatedHoldLife + lapseSlack) / tick))
+	s.run(int(4 * simulatedHoldLife / tick))
 	s.heal()
 	s.start(b)
 	s.run(200)
 	if b.group().NeedsVouch() {
 		t.Error("it needs an operator")
 	}
+	s.expectProgress()
 }

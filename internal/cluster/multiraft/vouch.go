@@ -3,7 +3,6 @@ package multiraft
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"example.com/freezeframe/internal/cluster/placement"
 )
@@ -97,7 +96,8 @@ func (g *Group) waitsForPeers() bool {
 // mayOverrule reports whether a vouch can be acted on now.
 func (g *Group) mayOverrule(acceptLoss bool) bool {
 	a := g.audience()
-	if !a.majority || !g.apply.tried || !acceptLoss && (g.state.Lossy && !a.whole || g.heldFor(a.present) > 0) {
+	losesData := g.state.Lossy && !a.whole
+	if !a.majority || !g.apply.tried || losesData && !acceptLoss || g.absentHolder(a.present) != 0 {
 		return false
 	}
 	// Of the copies whose machines have outlived every log, the one that has most goes first.
@@ -151,10 +151,16 @@ func (g *Group) remedy() string {
 	case g.state.Lossy:
 		return ". If that node is gone for good, give up what only it has with: " + g.vouchCommand() + " --accept-loss"
 	}
-	return ". If that node cannot be started, and this disk is the one that this node stopped with, run: " + g.vouchCommand()
+	return ". If that node has stopped and cannot be started, and this disk is the one that this node stopped with, run: " + g.vouchCommand()
 }
 
-func (g *Group) vouchCommand() string { return "freezeframe member vouch " + g.node.addrOf(g.id) }
+func (g *Group) vouchCommand() string {
+	command := "freezeframe member vouch " + g.node.addrOf(g.id)
+	if holder := g.absentHolder(g.present()); holder != 0 {
+		command += " --stopped " + g.node.addrOf(g.want.On(holder))
+	}
+	return command
+}
 
 // Wait is what an operator should know of a copy that waits for its peers.
 type Wait struct {
@@ -166,8 +172,8 @@ type Wait struct {
 	Lossy bool
 	// Unreadable means that it waits for its disk alone. It has lost nothing.
 	Unreadable bool
-	// Held is for how much longer an absent peer may hold its anchor. Until then only AcceptLoss ends the wait.
-	Held time.Duration
+	// Holder, if not 0, is an absent node that may hold its anchor. A vouch must name that node as stopped.
+	Holder placement.NodeID
 }
 
 // Wait returns the zero Wait if the copy waits for no one.
@@ -177,12 +183,12 @@ func (g *Group) Wait() Wait {
 	if g.unreadable() {
 		return Wait{Unreadable: true}
 	} else if g.stranded() {
-		return Wait{Long: true, Curable: true, Held: g.heldFor(nil)}
+		return Wait{Long: true, Curable: true, Holder: g.absentHolder(nil)}
 	} else if !g.waitsForPeers() {
 		return Wait{}
 	}
 	a := g.audience()
-	return Wait{Long: g.ticks-g.recovery.since >= g.node.leaderless(), Curable: a.majority && !a.led, Lossy: g.state.Lossy && !a.whole, Held: g.heldFor(a.present)}
+	return Wait{Long: g.ticks-g.recovery.since >= g.node.leaderless(), Curable: a.majority && !a.led, Lossy: g.state.Lossy && !a.whole, Holder: g.absentHolder(a.present)}
 }
 
 // MayForget reports whether a vouch could now give up what the group has committed, and whether the copy knows that it has lost data.
@@ -197,25 +203,24 @@ func (g *Group) MayForget() (may, lostData bool) {
 func (g *Group) NeedsVouch() bool { return g.Wait().Long }
 
 // Vouch ends the wait for absent peers, now or once a majority answers, and reports whether there was one.
-// A copy that has lost data still waits until all answer.
-func (g *Group) Vouch() (waiting bool) { return g.vouch(false) }
+// A copy that has lost data still waits until all answer, and one with a Holder until that is among the stopped.
+func (g *Group) Vouch(stopped ...placement.NodeID) (waiting bool) { return g.vouch(false, stopped) }
 
 // AcceptLoss is Vouch, and also gives up what the copy has lost and only absent peers hold. That part is not kept for later.
-func (g *Group) AcceptLoss() (waiting bool) { return g.vouch(true) }
+func (g *Group) AcceptLoss(stopped ...placement.NodeID) (waiting bool) { return g.vouch(true, stopped) }
 
-func (g *Group) vouch(acceptLoss bool) (waiting bool) {
+func (g *Group) vouch(acceptLoss bool, stopped []placement.NodeID) (waiting bool) {
 	g.do(func() {
-		waiting = g.stranded()
-		if waiting && !acceptLoss && g.heldFor(nil) > 0 {
-			return
-		}
-		if waiting {
-			g.logger.Warn("an operator has released this copy from its anchor", "peer", g.node.addrOf(g.anchoring.peer))
-			g.anchoring.peer = 0
-			return
-		}
-		waiting = g.waitsForPeers()
+		waiting = g.stranded() || g.waitsForPeers()
 		if !waiting {
+			return
+		}
+		g.anchoring.stopped = append(g.anchoring.stopped, stopped...)
+		if g.stranded() {
+			if g.absentHolder(nil) == 0 {
+				g.logger.Warn("an operator has released this copy from its anchor", "peer", g.node.addrOf(g.anchoring.peer))
+				g.anchoring.peer = 0
+			}
 			return
 		}
 		if g.unreadable() {

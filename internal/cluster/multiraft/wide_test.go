@@ -159,7 +159,11 @@ func (s *simulation) vouchTruthfully() {
 			continue
 		}
 		s.note("n%d is vouched for", h.number)
-		g.Vouch()
+		if s.random.IntN(2) == 0 {
+			g.Vouch() // which is refused if its anchor's holder is absent
+		} else {
+			s.vouchAsAdvised(h, (*Group).Vouch)
+		}
 		s.run(s.random.IntN(3))
 	}
 }
@@ -196,12 +200,12 @@ func TestTheGroupBecomesWholeAfterAnyVouches(t *testing.T) {
 
 func (s *simulation) acceptAnyLoss() { s.vouchForAll((*Group).AcceptLoss) }
 
-func (s *simulation) vouchForAll(vouch func(*Group) bool) {
+func (s *simulation) vouchForAll(vouch vouching) {
 	s.run(leaderlessTicks + 5)
 	for _, h := range s.awake() {
 		if g := h.group(); g != nil && g.NeedsVouch() {
 			s.note("n%d is vouched for, whatever it has lost", h.number)
-			vouch(g)
+			s.vouchAsAdvised(h, vouch)
 			s.run(s.random.IntN(3))
 		}
 	}

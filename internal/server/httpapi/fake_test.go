@@ -146,11 +146,11 @@ func (f *fake) Change(_ context.Context, c placement.Change) error {
 	return f.note(string(c.Action) + " " + c.Addr + c.Heir)
 }
 
-func (f *fake) AcceptLoss(_ context.Context, addr string) ([]uint32, error) {
+func (f *fake) AcceptLoss(_ context.Context, addr string, _ ...string) ([]uint32, error) {
 	return nil, f.note("accept the loss of " + addr)
 }
 
-func (f *fake) Vouch(_ context.Context, addr string) ([]uint32, error) {
+func (f *fake) Vouch(_ context.Context, addr string, _ ...string) ([]uint32, error) {
 	return nil, f.note("vouch " + addr)
 }
 

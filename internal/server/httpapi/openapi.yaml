@@ -814,6 +814,7 @@ paths:
         - {name: node, in: path, required: true, description: Its peer address., schema: {type: string}}
         - {name: action, in: path, required: true, schema: {type: string, enum: [drain, resume, remove, replace, vouch]}}
         - {name: accept_loss, in: query, description: "With vouch, for a node that has lost data: give up what only an absent node holds. Without it that gets 409.", schema: {type: boolean}}
+        - {name: stopped, in: query, description: "With vouch, the peer addresses of absent nodes whose processes have ended, separated by commas. It gets 409 unless these include the node's relies_on, or if one of them answers.", schema: {type: string}}
         - {$ref: "#/components/parameters/mapVersion"}
         - {name: heir, in: query, description: The peer address of the node that replaces it., schema: {type: string}}
       responses:
@@ -847,7 +848,7 @@ paths:
       summary: Found a cluster of this node and its peers. It is 409 if one of them is not empty, and 503 if one does not answer
       security: [{operatorKey: []}]
       parameters:
-        - {name: as, in: query, description: "What a restore is for. Without it, one that cannot tell whether the backup's cluster still runs refuses that cluster's tokens.", schema: {type: string, enum: [trial, replacement]}}
+        - {name: as, in: query, description: "What a restore is for. Without it, one that cannot tell whether the backup's cluster still runs gets 400.", schema: {type: string, enum: [trial, replacement]}}
       requestBody:
         description: Only for a restore. The parts must come in this order.
         content:
@@ -869,8 +870,6 @@ paths:
                   done: {type: boolean}
                   still_running: {type: array, items: {type: string}, description: The peer addresses at which the backup's cluster still answers.}
                   trial: {type: boolean, description: "That cluster goes on. So this one is a trial, and refuses its tokens."}
-                  silent: {type: array, items: {type: string}, description: "That cluster may still run at these addresses. So this one replaces it, but refuses its tokens."}
-                  unsought: {type: boolean, description: "Nothing named that cluster's nodes, so this one replaces it without having looked for it."}
         default: {$ref: "#/components/responses/Error"}
   /v1/backup:
     get:
@@ -1206,6 +1205,8 @@ components:
         lost_ms: {type: integer}
         senders: {type: array, items: {type: string}}
         blame: {$ref: "#/components/schemas/Blame"}
+        cohort: {type: object, description: "In `other_episodes`, the `cohort` that a verdict on this episode has."}
+        incident: {type: string, description: The id of that cohort's incident.}
     SharedEpisode:
       allOf:
         - $ref: "#/components/schemas/Finding"
@@ -1346,7 +1347,27 @@ components:
               allOf:
                 - $ref: "#/components/schemas/Span"
                 - type: object
-                  properties: {text: {type: string}, room: {type: string}, participant: {type: string}, name: {type: string}, tz: {type: string}, culprit: {type: string}}
+                  properties:
+                    text: {type: string}
+                    room: {type: string}
+                    participant: {type: string}
+                    name: {type: string}
+                    tz: {type: string}
+                    culprit: {type: string}
+                    other_times:
+                      description: For free text, what the person lost as a viewer in the same room at other times, so that a misread time shows. It is outside the digest.
+                      type: object
+                      required: [episodes, searched]
+                      properties:
+                        episodes:
+                          description: In order of time. To judge one, ask for the verdict on its `start` and `end`.
+                          type: array
+                          items:
+                            type: object
+                            required: [start, end, text]
+                            properties: {start: {$ref: "#/components/schemas/Time"}, end: {$ref: "#/components/schemas/Time"}, text: {type: string}}
+                        searched: {description: The parts of their stays that were looked at., type: array, items: {$ref: "#/components/schemas/Span"}}
+                        incomplete: {type: boolean, description: Those parts may have more episodes.}
             witness_count: {type: integer}
             witnesses:
               description: The sessions whose reports were used, in order of `session`. These are the first 100, or all with `witnesses=all`.
@@ -1401,9 +1422,16 @@ components:
 
         `hit` lost picture or speech in an episode, or in their first or last two reports, apart from the wait for a first picture. A session is hit in a step just when its own `lost_ms` is above 0.
         A verdict's `affected` counts those who were hit for most of what they saw of its episode, so it need not be the count of any one second.
+
+        In a timeline, `missing` estimates how many of the reports that the room lacks in a step are those of these viewers. It is left out if there are none.
+        Reports that were already missing when the span began are shared among all rows.
       type: object
       required: [watching, hit]
-      properties: {watching: {$ref: "#/components/schemas/Counts"}, hit: {$ref: "#/components/schemas/Counts"}, quiet: {$ref: "#/components/schemas/Counts"}}
+      properties:
+        watching: {$ref: "#/components/schemas/Counts"}
+        hit: {$ref: "#/components/schemas/Counts"}
+        quiet: {$ref: "#/components/schemas/Counts"}
+        missing: {$ref: "#/components/schemas/Counts"}
     Relays:
       description: |
         The audience on each of the 256 most watched relays. A track has this only with `by=relay` and in a moment.
@@ -1451,7 +1479,7 @@ components:
           required: [watermark, reports, expected, everyone, estimated, tracks, relays, senders]
           properties:
             everyone: {$ref: "#/components/schemas/Audience"}
-            estimated: {type: boolean, description: "The room is too large to be counted session by session: it has over 4,096 sessions, 1,200 tracks watched at once, 600,000 seconds of tracks or 1,200,000 of reports. Each audience is then an average over the step, and `everyone` and each relay have the track that fared worst."}
+            estimated: {type: boolean, description: "The room is too large to be counted session by session: it has over 4,096 sessions, 1,200 tracks watched at once, 600,000 seconds of tracks or 1,200,000 of reports. Each audience is then that of the step's worst second. A relay has the track that fared worst on it, and `everyone` is the sum of the relays. In a long span of a very large room, the milder steps have their average."}
             watermark: {$ref: "#/components/schemas/Time"}
             reports: {$ref: "#/components/schemas/Counts"}
             expected: {$ref: "#/components/schemas/Counts"}
@@ -1556,6 +1584,7 @@ components:
               warnings: {type: array, items: {type: string}, description: "What to put right, such as a flag that the cluster's settings overrule."}
               needs_vouch: {type: boolean, description: It has restarted and cannot prove that its disk is current.}
               lost_data: {type: boolean, description: "It also knows that it has lost data, so a vouch needs accept_loss."}
+              relies_on: {type: array, items: {type: string}, description: "The absent nodes that a vouch for it must name as stopped."}
               other_cluster: {type: boolean, description: "A node of another cluster answers at its address, as after a restore. A vouch for any node then needs accept_loss."}
               halted_copies: {type: integer, description: The copies that a panic has stopped.}
               failing: {type: boolean, description: "Some of its work fails, as on the archive, a seal or the audit log. Its warnings say which."}

@@ -3,10 +3,12 @@ package httpapi
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 
 	"example.com/freezeframe/internal/cluster/dispatch"
 	"example.com/freezeframe/internal/cluster/placement"
@@ -83,12 +85,17 @@ func (s *Server) changeNode(w http.ResponseWriter, c *call) error {
 	if change.Action != vouch {
 		return s.changeMap(w, c, change)
 	}
+	var stopped []string
+	if list := c.param("stopped"); list != "" {
+		stopped = slices.Compact(slices.Sorted(strings.SplitSeq(list, ",")))
+		c.subject.Detail += fmt.Sprintf(", with %.512s stopped", list)
+	}
 	return s.change(w, c, func(ctx context.Context) error {
 		give := s.Cluster.Vouch
 		if c.param("accept_loss") == "true" {
 			give = s.Cluster.AcceptLoss
 		}
-		_, err := give(ctx, change.Addr)
+		_, err := give(ctx, change.Addr, stopped...)
 		return err
 	})
 }

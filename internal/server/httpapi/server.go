@@ -57,8 +57,8 @@ type Cluster interface {
 	Nodes() []dispatch.Node
 	Status(ctx context.Context) (*dispatch.Status, error)
 	Change(ctx context.Context, change placement.Change) error
-	Vouch(ctx context.Context, addr string) ([]uint32, error)
-	AcceptLoss(ctx context.Context, addr string) ([]uint32, error)
+	Vouch(ctx context.Context, addr string, stopped ...string) ([]uint32, error)
+	AcceptLoss(ctx context.Context, addr string, stopped ...string) ([]uint32, error)
 }
 
 // Config is what a Server is made of.

@@ -10,8 +10,8 @@ import (
 	"time"
 )
 
-// advice finds a plain vouch in what status prints. One with a flag asks the operator to accept a loss, and this operator never does.
-var advice = regexp.MustCompile(`(?m)^\s*freezeframe (member vouch(?: [\d.:]+)+)\s*$`)
+// advice finds a plain vouch in what status prints. This operator never accepts a loss.
+var advice = regexp.MustCompile(`(?m)^\s*freezeframe (member vouch(?: --stopped [\d.:,]+)?(?: [\d.:]+)+)\s*$`)
 
 // command runs the command line against one process, and returns what it prints, whether or not it succeeds.
 func (n *Nemesis) command(at *Process, arguments ...string) string {

@@ -12,9 +12,13 @@ import (
 func (n *Nemesis) vouch(nodes ...*Process) error {
 	n.start(nodes...)
 	n.hold(2*time.Second, 5*time.Second)
+	action := "vouch"
+	if !slices.Contains(nodes, n.victim) { // whose power has been cut
+		action += "?stopped=" + n.victim.peer
+	}
 	err := Eventually(n.ctx, func() (err error) {
 		for _, p := range nodes {
-			err = errors.Join(err, n.act(n.ctx, nodes[0], p, "vouch"))
+			err = errors.Join(err, n.act(n.ctx, nodes[0], p, action))
 		}
 		return err
 	})
