@@ -3,43 +3,40 @@ package query
 import (
 	"context"
 	"slices"
-	"strings"
-	"sync"
-	"unicode"
+
+	"golang.org/x/sync/errgroup"
 
 	"example.com/freezeframe/internal/query/ticketparse"
 )
 
-// Directory tells which words of a ticket are no room's id. A Rooms may implement it.
-//
-// Nearly every mail has words that could be ids, and each belongs to some shard. So if only a shard's
-// majority could rule them out, one shard that is down would refuse the mails on all the other shards' rooms.
+// Directory tells which words of a ticket are no room's id, for less than it costs to open them. A Rooms may implement it.
 type Directory interface {
-	// Lacks reports whether there is no such room, as far as the copies in reach know. It is false if none can tell.
-	Lacks(ctx context.Context, room string) bool
+	// Lacks reports whether there is no such room. It fails if that cannot be known, as a copy that is behind may not have heard of one.
+	Lacks(ctx context.Context, room string) (bool, error)
 }
 
-// rivalsOf returns the ids beside its room that a ticket may mean, without those that are known to be no room.
-func (d *Service) rivalsOf(ctx context.Context, t *ticketparse.Ticket, room string) []*ticketparse.Split {
+// rivalsOf returns the ids beside its room that a ticket may mean, without those that are no room.
+// Any of them may be the one that is meant, so one that is out of reach refuses the ticket.
+func (d *Service) rivalsOf(ctx context.Context, t *ticketparse.Ticket, room string) ([]*ticketparse.Split, error) {
 	directory, listed := d.rooms.(Directory)
 	rivals := make([]*ticketparse.Split, len(t.Rivals))
-	var asking sync.WaitGroup
+	var asking errgroup.Group
 	for i := range t.Rivals {
-		asking.Go(func() {
-			id := t.Rivals[i].Room
-			// A copy that could be behind may not rule out an id that the writer may well mean as a room.
-			likely := t.Rivals[i].Rank == ticketparse.Named || alike(id, room)
-			if id != room && (!listed || likely || !directory.Lacks(ctx, id)) {
-				rivals[i] = &t.Rivals[i]
-			}
-		})
+		rival := &t.Rivals[i]
+		switch {
+		case rival.Room == room:
+		case !listed:
+			rivals[i] = rival
+		default:
+			asking.Go(func() error {
+				lacks, err := directory.Lacks(ctx, rival.Room)
+				if !lacks {
+					rivals[i] = rival
+				}
+				return err
+			})
+		}
 	}
-	asking.Wait()
-	return slices.DeleteFunc(rivals, func(r *ticketparse.Split) bool { return r == nil })
-}
-
-// alike reports whether two ids differ only in their digits, or have none.
-func alike(a, b string) bool {
-	stem := func(id string) string { return strings.Join(strings.FieldsFunc(id, unicode.IsDigit), "") }
-	return strings.EqualFold(stem(a), stem(b)) || stem(a) == a && stem(b) == b
+	err := asking.Wait()
+	return slices.DeleteFunc(rivals, func(r *ticketparse.Split) bool { return r == nil }), err
 }

@@ -143,7 +143,11 @@ func joined(outcomes []outcome, named bool) outcome {
 // it adds those of any other that the person was in then.
 func (d *Service) addOtherRooms(ctx context.Context, q *inquiry, o outcome) error {
 	stated := o.readings.Stated
-	for _, rival := range d.rivalsOf(ctx, q.ticket, o.split.Room) {
+	rivals, err := d.rivalsOf(ctx, q.ticket, o.split.Room)
+	if err != nil {
+		return err
+	}
+	for _, rival := range rivals {
 		if slices.ContainsFunc(stated(), func(r ticketparse.Reading) bool { return r.Room == rival.Room }) {
 			continue
 		}

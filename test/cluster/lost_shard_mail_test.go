@@ -3,6 +3,7 @@ package cluster_test
 import (
 	"context"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 	"example.com/freezeframe/internal/tools/launch"
 )
 
-func TestALostShardRefusesAMailOnlyIfItMentionsOneOfItsRooms(t *testing.T) {
+func TestALostShardRefusesAMailOnlyIfItMayNameOneOfItsRooms(t *testing.T) {
 	c := start(t, launch.Config{Nodes: 5})
 	l := c.planLoss()
 	lost := c.openRoom(l.name("call", placement.FoundingShard, true), 3)
@@ -33,13 +34,21 @@ func TestALostShardRefusesAMailOnlyIfItMentionsOneOfItsRooms(t *testing.T) {
 		mail := fmt.Sprintf("Hi,\nthe video froze for me in room %s at about %s. See %s.\nThanks, Anna Kowalska", well.id, at, mentioned)
 		return l.client.Ask(ctx, mail, "UTC", apiclient.Options{})
 	}
-	noRoom := l.name("form", placement.FoundingShard, true)
-	if v := insist(t, func(ctx context.Context) (*verdict.Verdict, error) { return ask(ctx, noRoom) }); v.Start == 0 || v.Reading.Room != well.id {
-		t.Errorf("the mail gets %q", v.Sentence)
+	for _, harmless := range []string{"above", l.name("form", placement.FoundingShard, false)} {
+		if v := insist(t, func(ctx context.Context) (*verdict.Verdict, error) { return ask(ctx, harmless) }); v.Start == 0 || v.Reading.Room != well.id {
+			t.Errorf("the mail that mentions %q gets %q", harmless, v.Sentence)
+		}
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
-	defer cancel()
-	if v, err := ask(ctx, lost.id); err == nil {
-		t.Errorf("a mail that may mean a room which is out of reach gets %q", v.Sentence)
+	// The copy that is left cannot tell a word that is no room from a room that it has not heard of.
+	var refusals sync.WaitGroup
+	for _, mentioned := range []string{lost.id, l.name("form", placement.FoundingShard, true)} {
+		refusals.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
+			defer cancel()
+			if v, err := ask(ctx, mentioned); err == nil {
+				t.Errorf("a mail that may mean room %s, which is out of reach, gets %q", mentioned, v.Sentence)
+			}
+		})
 	}
+	refusals.Wait()
 }

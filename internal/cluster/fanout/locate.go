@@ -112,17 +112,17 @@ func (r *Router) askHomes(ctx context.Context, room string, candidates []uint32)
 }
 
 // Lacks makes the router a query.Directory.
-func (r *Router) Lacks(ctx context.Context, room string) bool {
+func (r *Router) Lacks(ctx context.Context, room string) (bool, error) {
 	m, _ := r.cluster.Map()
 	vacant := false
 	for _, id := range homes(m, room) {
-		location, err := readAnyCopy[shard.Location](ctx, r, id, locateMethod, room)
+		location, err := readShard[shard.Location](ctx, r, id, locateMethod, room)
 		if err != nil || location == shard.Here {
-			return false
+			return false, err
 		}
 		vacant = vacant || location == shard.Vacant
 	}
-	return vacant
+	return vacant, nil
 }
 
 // relocate returns another home to try, if a room's likely one has failed in a way that the wrong shard would. Otherwise it returns an error.
