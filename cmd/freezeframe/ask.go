@@ -92,10 +92,23 @@ func ask(ctx context.Context, client *apiclient.Client, ticket apiclient.Ticket,
 	fmt.Fprintf(out, "%s\n\n", printable(v.Sentence))
 	if v.Reading != nil {
 		fmt.Fprintf(out, "Read as:  %s\n", printable(v.Reading.Text))
+		printOtherTimes(out, v.Reading.OtherTimes)
 	}
 	_, err = fmt.Fprintf(out, "Status:   %s (reports: %d of %d, witnesses: %d)\nAdvice:   %s\n",
 		v.Status, v.Coverage.Reports, v.Coverage.Expected, v.WitnessCount, printable(v.Advice))
 	return err
+}
+
+func printOtherTimes(out io.Writer, others *verdict.OtherTimes) {
+	if others == nil {
+		return
+	}
+	for _, e := range others.Episodes {
+		fmt.Fprintf(out, "Also:     an episode on %s\n", printable(e.Text))
+	}
+	if others.Incomplete {
+		fmt.Fprintln(out, "Also:     they may have had episodes at other times that are not listed")
+	}
 }
 
 // explain adds to a refusal the flag that would settle it.

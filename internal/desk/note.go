@@ -94,6 +94,7 @@ func (n *noteWriter) verdict(a answer) {
 	n.zone = cmp.Or(read.Zone, n.zone)
 	n.paragraph(v.Sentence, "")
 	n.paragraph("Read as:", read.Text)
+	n.choices("Their episodes at other times:", otherTimes(read))
 	if v.Advice != "" {
 		n.paragraph("Advice:", v.Advice)
 	}
@@ -104,6 +105,17 @@ func (n *noteWriter) verdict(a answer) {
 		n.paragraph("", "Some reports are still awaited. Another note follows only if the final verdict differs.")
 	}
 	n.link("p", "Open the evidence in Freezeframe", exactly(read.Room, read.Participant, read.From, read.To))
+}
+
+// otherTimes returns the person's other episodes as exact questions.
+func otherTimes(read *verdict.Reading) (choices []apierr.Choice) {
+	if read.OtherTimes == nil {
+		return nil
+	}
+	for _, e := range read.OtherTimes.Episodes {
+		choices = append(choices, apierr.Choice{Text: e.Text, Room: read.Room, Participant: read.Participant, From: e.Start, To: e.End})
+	}
+	return choices
 }
 
 func (n *noteWriter) question(a answer) {

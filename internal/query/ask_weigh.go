@@ -39,6 +39,9 @@ func (d *Service) weigh(ctx context.Context, q *inquiry, readings *ticketparse.R
 		return nil, err
 	}
 	t := w.trials[slices.IndexFunc(w.trials, func(t *trial) bool { return t.isOf(read) })]
+	if t.err == nil {
+		t.verdict.Reading.OtherTimes = d.otherTimes(ctx, q, t.subject, readings)
+	}
 	return t.verdict, t.err
 }
 

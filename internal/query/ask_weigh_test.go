@@ -162,11 +162,11 @@ func TestATicketJudgesFewReadings(t *testing.T) {
 	}
 }
 
-// watchedRooms counts the rounds of verdicts, and fails those on a span.
+// watchedRooms counts the rounds that read reports from one span, and fails those that read another.
 type watchedRooms struct {
 	query.Rooms
-	rounds     atomic.Int32
-	outOfReach clock.Span
+	rounds              atomic.Int32
+	counted, outOfReach clock.Span
 }
 
 func (w *watchedRooms) Open(ctx context.Context, id string) (query.Room, error) {
@@ -180,7 +180,7 @@ type watchedRoom struct {
 }
 
 func (w watchedRoom) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error) {
-	if q.Late != nil {
+	if q.Late != nil && q.Late.Overlaps(w.of.counted) {
 		w.of.rounds.Add(1)
 	}
 	if q.Late != nil && q.Late.Overlaps(w.of.outOfReach) {
@@ -196,6 +196,8 @@ func watchedFourDays(t *testing.T) (*watchedRooms, *query.Service) {
 
 func TestThePlainFormIsJudgedInTheRoundsOfTheExactTicket(t *testing.T) {
 	rooms, service := watchedFourDays(t)
+	// The rounds for the list of her other episodes read other times.
+	rooms.counted = clock.Instant(mustTime(t, "2027-01-07T20:14").UnixMilli())
 	v, err := service.Ask(t.Context(), "Anika, room 5521, around 20:14", "", query.Options{})
 	if err != nil {
 		t.Fatal(err)
@@ -204,7 +206,7 @@ func TestThePlainFormIsJudgedInTheRoundsOfTheExactTicket(t *testing.T) {
 	if _, err := service.Verdict(t.Context(), "5521", "u-501", clock.Span{From: v.Reading.From, To: v.Reading.To}, query.Options{}); err != nil {
 		t.Fatal(err)
 	}
-	if exact := rooms.rounds.Load(); asText != exact {
+	if exact := rooms.rounds.Load(); asText != exact || exact == 0 {
 		t.Errorf("it took %d rounds, and the exact ticket %d", asText, exact)
 	}
 }

@@ -31,4 +31,29 @@ type Reading struct {
 	Zone        string `json:"tz"`
 	// Culprit is set if the ticket asked for the worst of one culprit's episodes.
 	Culprit string `json:"culprit,omitzero"`
+	// OtherTimes is set for free text.
+	OtherTimes *OtherTimes `json:"other_times,omitzero"`
+}
+
+// OtherTimes is what the person lost in the same room outside the span that was read, so that a misread time shows.
+type OtherTimes struct {
+	// Episodes is in order of time.
+	Episodes []OtherTime `json:"episodes"`
+	// Searched has the parts of their stays that were looked at. Incomplete says that those may have more episodes.
+	Searched   []Searched `json:"searched"`
+	Incomplete bool       `json:"incomplete,omitzero"`
+}
+
+// Searched is a span in Unix ms.
+type Searched struct {
+	From int64 `json:"from"`
+	To   int64 `json:"to"`
+}
+
+// OtherTime is an episode that has not been judged.
+type OtherTime struct {
+	Start int64 `json:"start"`
+	End   int64 `json:"end"`
+	// Text says the same in words, in the reading's zone.
+	Text string `json:"text"`
 }

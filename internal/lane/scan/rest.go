@@ -107,6 +107,11 @@ func (q *Question) Time() clock.Span {
 	if q.Toll != nil {
 		read = read.Cover(q.Toll.Need().Ends)
 	}
+	if q.Trouble != nil {
+		for _, span := range q.Trouble.Spans {
+			read = read.Cover(span)
+		}
+	}
 	return read
 }
 

@@ -35,8 +35,8 @@ type Need struct {
 	// It reads the intervals that overlap these times: those of hurts too, if that is set.
 	times []clock.Span
 	Hurts bool
-	// watchingOnly leaves out the marks too.
-	watchingOnly bool
+	// watchingOnly leaves out the marks too, and marksOnly all but those.
+	watchingOnly, marksOnly bool
 	// counts says that it counts the reports that end in Ends.
 	counts bool
 }
@@ -49,13 +49,29 @@ func (n *Need) Add(ends, during clock.Span) {
 // CountNeed returns what Count needs.
 func CountNeed(span clock.Span) *Need { return &Need{Ends: span, counts: true} }
 
+// MarksNeed returns what a reader of nothing but the Marks in a span needs.
+func MarksNeed(span clock.Span) *Need {
+	return &Need{Ends: span, times: []clock.Span{span}, marksOnly: true}
+}
+
+// reads reports whether it needs one of a set's lists.
+func (n *Need) reads(s *Set, list *Intervals) bool {
+	switch list {
+	case &s.Watching:
+		return !n.marksOnly
+	case &s.Hurts:
+		return n.Hurts && !n.watchingOnly
+	}
+	return !n.watchingOnly
+}
+
 // lacking returns the parts that are needed and not held, in the order in which they are stored.
 func (s *Set) lacking(n *Need) (parts []*part) {
 	if s.Whole() {
 		return nil
 	}
 	for _, list := range s.lists() {
-		wanted := list == &s.Watching || !n.watchingOnly && (list != &s.Hurts || n.Hurts)
+		wanted := n.reads(s, list)
 		for i := 0; i < len(list.Buckets) && len(n.times) > 0 && wanted; i++ {
 			if bucket := &list.Buckets[i]; bucket.held.Load() == nil && slices.ContainsFunc(n.times, bucket.Overlaps) {
 				parts = append(parts, &bucket.part)

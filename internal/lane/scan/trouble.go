@@ -1,0 +1,95 @@
+package scan
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/symptom"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/summary"
+)
+
+// troubleGap, in ms, joins the signs of one trouble.
+const troubleGap = 20_000
+
+// TroubleQuestion asks when the windows have signs of one participant's trouble. That only nominates times at which to read
+// their reports, and takes a small part of what reading them all would.
+type TroubleQuestion struct {
+	_           struct{} `cbor:",toarray"`
+	Participant string
+	Spans       []clock.Span
+}
+
+// Trouble answers a TroubleQuestion.
+type Trouble struct {
+	_ struct{} `cbor:",toarray"`
+	// Times is in order.
+	Times []clock.Span
+	// Lanes counts those that searched all of the spans. One of an earlier release does not, nor one that would have to wait for the archive.
+	Lanes int
+}
+
+// Archiving is a Lane of whose history some may be only in the archive.
+type Archiving interface {
+	// WindowsOnDisk is Windows without that part. Whole says that there is none.
+	WindowsOnDisk(need *summary.Need) (sets []*summary.Set, whole bool, err error)
+}
+
+func windowsOnDisk(lane Lane, need *summary.Need) (_ []*summary.Set, whole bool, _ error) {
+	if archiving, is := lane.(Archiving); is {
+		return archiving.WindowsOnDisk(need)
+	}
+	sets, err := lane.Windows(need)
+	return sets, true, err
+}
+
+func (a *Answer) trouble(q *Question, lane Lane) error {
+	if q.Trouble == nil {
+		return nil
+	}
+	a.Trouble.Lanes = 1
+	for _, slot := range lane.Roster().Of(q.Trouble.Participant) {
+		for _, span := range q.Trouble.Spans {
+			if err := a.Trouble.search(lane, slot, lane.Ledger(slot).Extent().Intersect(span)); err != nil {
+				return err
+			}
+		}
+	}
+	a.Trouble.Times = joinTimes(a.Trouble.Times)
+	return nil
+}
+
+func (t *Trouble) search(lane Lane, slot uint32, span clock.Span) error {
+	if span.Empty() {
+		return nil
+	}
+	sets, whole, err := windowsOnDisk(lane, summary.MarksNeed(span))
+	if !whole {
+		t.Lanes = 0
+	}
+	for _, set := range sets {
+		set.Marks.OfSession(slot, span, func(mark *summary.Interval) {
+			// Marks has lost picture and speech under this sign too.
+			if mark.Traits.Sign() == symptom.Lossy {
+				t.Times = append(t.Times, mark.Span())
+			}
+		})
+	}
+	return err
+}
+
+func (t *Trouble) merge(other *Trouble) {
+	t.Times, t.Lanes = joinTimes(append(t.Times, other.Times...)), t.Lanes+other.Lanes
+}
+
+func joinTimes(times []clock.Span) (joined []clock.Span) {
+	slices.SortFunc(times, func(a, b clock.Span) int { return cmp.Compare(a.From, b.From) })
+	for _, s := range times {
+		if last := len(joined) - 1; last >= 0 && s.From <= joined[last].To+troubleGap {
+			joined[last] = joined[last].Cover(s)
+		} else {
+			joined = append(joined, s)
+		}
+	}
+	return joined
+}
