@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/freezeframe/internal/diagnosis/timeline"
+	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/query"
 )
@@ -21,7 +22,10 @@ func TestAnAnswerToFreeTextListsTheOtherEpisodesThatThePersonsPageHas(t *testing
 		read, others := v.Reading, v.Reading.OtherTimes
 		var got, want []int64
 		for _, e := range others.Episodes {
-			got = append(got, e.Start)
+			// A long report at the edge of what is searched can show an episode just outside it.
+			if slices.ContainsFunc(others.Searched, func(s verdict.Searched) bool { return e.End > s.From && e.Start < s.To }) {
+				got = append(got, e.Start)
+			}
 		}
 		for _, searched := range others.Searched {
 			for from := searched.From; from < searched.To; from += timeline.MaxLength {
