@@ -261,9 +261,14 @@ func TestAWebhookHearsOfAnIncidentThroughACrash(t *testing.T) {
 		})
 	}
 	live("a first attempt", func() bool { return len(hook.refused) > 0 })
+	// The calls report one after the other, so the incident may have opened on the first two.
+	var open []incident.Incident
+	live("the third call's part in it", func() bool {
+		open = c.incidents(url.Values{"open": {"true"}})
+		return len(open) != 1 || open[0].Rooms > 2
+	})
 	var relays query.RelayList
 	insist(t, func(ctx context.Context) (any, error) { return nil, c.Get(ctx, "/v1/relays", nil, &relays) })
-	open := c.incidents(url.Values{"open": {"true"}})
 	if len(open) != 1 || open[0].Culprit != "fra-3" || open[0].Rooms != 3 || len(relays.Relays) != 1 || relays.Relays[0].RoomsHit != 3 {
 		t.Fatalf("while it lasts the incidents are %+v, and the relays %+v", open, relays)
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/google/go-cmp/cmp"
 
+	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/server/auth"
 	"example.com/freezeframe/internal/storage/durable"
 )
@@ -254,7 +255,9 @@ func TestAConversionWaitsForAMajorityAndThenForAVouch(t *testing.T) {
 			return nil
 		})
 	}
-	c.awaitLatestVersion()
+	// The conversion needs only a majority. The version beyond that waits until every node is known to run this release.
+	c.awaitVersion(placement.LeastClusterVersion)
 	c.restart(1)
+	c.awaitLatestVersion()
 	c.expectWhole()
 }

@@ -266,7 +266,9 @@ func (c *cluster) awaitArchived(archive string) {
 	})
 }
 
-func (c *cluster) awaitLatestVersion() {
+func (c *cluster) awaitLatestVersion() { c.awaitVersion(placement.LatestClusterVersion) }
+
+func (c *cluster) awaitVersion(version int) {
 	operator := apiclient.New(apiclient.Config{URLs: c.NodeURLs(), OperatorKey: c.OperatorKey})
 	defer operator.Close()
 	eventually(c.t, "the cluster's version to rise", func() error {
@@ -274,7 +276,7 @@ func (c *cluster) awaitLatestVersion() {
 		var status struct {
 			Version int `json:"cluster_version"`
 		}
-		if err == nil && (json.Unmarshal(answer, &status) != nil || status.Version != placement.LatestClusterVersion) {
+		if err == nil && (json.Unmarshal(answer, &status) != nil || status.Version != version) {
 			return fmt.Errorf("the status is %s", answer)
 		}
 		return err
