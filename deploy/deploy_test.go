@@ -56,6 +56,7 @@ func TestEveryMetricIsDocumented(t *testing.T) {
 
 func TestTheRunbookHasEveryAlertAndNoOther(t *testing.T) {
 	alerts := find(t, "deploy/prometheus/alerts.yaml", ".yaml", `alert: (\w+)`)
+	maps.Copy(alerts, find(t, "deploy/helm/freezeframe/templates", ".yaml", `alert: (\w+)`))
 	handled := find(t, "docs/runbook.md", ".md", "`(Freezeframe\\w+)`")
 	if !maps.Equal(alerts, handled) {
 		t.Errorf("the alerts are\n%v\nand the runbook has\n%v", slices.Sorted(maps.Keys(alerts)), slices.Sorted(maps.Keys(handled)))

@@ -10,8 +10,6 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-
-	"example.com/freezeframe/internal/lib/knownbug"
 )
 
 // fromPage returns the page's block of commands that has some words in it.
@@ -50,13 +48,14 @@ func startWithTheImage(t *testing.T) *kubelet {
 
 // The steps build on each other, so the first that fails ends the test.
 func TestTheChartFromAReleaseToAVerdict(t *testing.T) {
+	t.Parallel()
 	k := startWithTheImage(t)
 	for _, step := range []struct {
 		name string
 		run  func(*kubelet)
 	}{
 		{"install", install}, {"refusals", refusals}, {"rollback", rollBack}, {"upgrade", upgrade}, {"reinstall", reinstall}, {"restore", restore},
-		{"upgrade with a node down", upgradeWithANodeDown},
+		{"monitoring", monitor}, {"upgrade with a node down", upgradeWithANodeDown},
 	} {
 		t.Log(step.name)
 		step.run(k)
@@ -68,6 +67,8 @@ func TestTheChartFromAReleaseToAVerdict(t *testing.T) {
 
 const (
 	chart   = " freezeframe deploy/helm/freezeframe "
+	set     = "helm upgrade" + chart + "--reset-then-reuse-values --set "
+	restart = "kubectl rollout restart statefulset/freezeframe-node"
 	access  = " --keys keys.json --ca tls.crt"
 	ask     = `freezeframe ask "u-1001, last 30 min"` + access
 	verdict = "Host's uplink: "
@@ -139,7 +140,7 @@ func rollBack(k *kubelet) {
 }
 
 func upgrade(k *kubelet) {
-	k.sh("IMAGE=$IMAGE-next\n" + fromPage(k.T, "helm upgrade"))
+	k.sh("IMAGE=$IMAGE-next\n" + fromPage(k.T, "nodes.image="))
 	if nodes := k.starts("node"); nodes != 6 {
 		k.Fatalf("%d node pods have started, and each of the three should have been replaced once", nodes)
 	}
@@ -180,40 +181,56 @@ func (k *kubelet) keepTheFirstNodeDown() {
 }
 
 func upgradeWithANodeDown(k *kubelet) {
-	upgrade := "helm upgrade" + chart + "--reset-then-reuse-values --set "
-	k.sh(upgrade + "nodes.image=$IMAGE-next --wait")
+	k.sh(set + "nodes.image=$IMAGE-next --wait")
 	// An upgrade whose first node cannot start is rolled back with no more ado.
-	k.sh(upgrade + `nodes.nodeSelector.no=where
+	k.sh(set + `nodes.nodeSelector.no=where
 		kubectl wait --timeout 5m --for jsonpath={.status.updatedReplicas}=1 statefulset/freezeframe-node
 		helm rollback freezeframe --wait`)
 	k.keepTheFirstNodeDown()
 	const others = "kubectl get pods freezeframe-node-{1,2} --ignore-not-found -o custom-columns=:.metadata.uid,:.metadata.deletionTimestamp"
 	before := k.sh(others)
-	k.sh(upgrade + "edges.maxReplicas=30")
-	const restart = "kubectl rollout restart statefulset/freezeframe-node"
+	k.sh(set + "edges.maxReplicas=30")
+	const release = "kubectl get deployment/freezeframe-edge -o jsonpath={.metadata.generation} && helm history freezeframe"
+	released := k.sh(release)
 	const accept = "kubectl -n default annotate --overwrite statefulset freezeframe-node freezeframe/repair=4"
 	k.sh(strings.Replace(accept, "=4", "=2", 1)) // An earlier repair lets nothing through.
-	for _, roll := range []string{upgrade + "nodes.image=$IMAGE", "helm rollback freezeframe 1", restart} {
+	for _, roll := range []string{set + "nodes.image=$IMAGE", "helm rollback freezeframe 1", restart} {
 		k.wantOutput("! "+roll, "not all nodes are ready.*"+accept)
+	}
+	if now := k.sh(release); now != released {
+		k.Fatalf("a refused change has left its mark. The edges and Helm's history were\n%s\nand are\n%s", released, now)
 	}
 	if now := k.sh(others); now != before {
 		k.Fatalf("with one node down, a roll has stopped another. They were\n%s\nand are\n%s", before, now)
 	}
-	k.sh(accept + "\n" + upgrade + "nodes.image=$IMAGE")
+	k.sh(accept + "\n" + set + "nodes.image=$IMAGE")
 }
 
-func TestARefusedRollbackChangesNothing(t *testing.T) {
-	if knownbug.Expect(t, "the refused rollback took the edges") {
-		return
-	}
+func TestNodesAreAddedAndRemovedWithoutARoll(t *testing.T) {
+	t.Parallel()
 	k := startWithTheImage(t)
 	install(k)
-	upgrade(k)
-	k.keepTheFirstNodeDown()
-	const image = "kubectl get deployment/freezeframe-edge -o jsonpath={.spec.template.spec.containers[0].image}"
-	before := k.sh(image)
-	k.wantOutput("! helm rollback freezeframe 1", "not all nodes are ready")
-	if now := k.sh(image); now != before {
-		t.Errorf("the refused rollback took the edges from %s to %s", before, now)
+	k.sh(set + "nodes.zones=false --wait")
+	const others = "kubectl get pods freezeframe-node-{0,1,2} -o custom-columns=:.metadata.uid,:.metadata.deletionTimestamp"
+	before := k.sh(others)
+	k.sh(set + "nodes.replicas=4 --wait")
+	k.wantOutput("! "+set+"nodes.replicas=3", "freezeframe-node-3 is still a member")
+	k.awaitOutput("freezeframe member remove "+k.address("freezeframe-node-3", "7700")+access+" && echo removed", "removed\n$")
+	k.sh("kubectl wait --timeout 5m --for jsonpath={.status.readyReplicas}=3 statefulset/freezeframe-node\n" + set + "nodes.replicas=3 --wait")
+	if now := k.sh(others); now != before {
+		t.Errorf("the other nodes were\n%s\nand are\n%s", before, now)
 	}
+	k.wantTheVerdict("https")
+}
+
+// A change would replace the stuck node, and then stop the next while the first is still down.
+func TestARollThatIsStuckLetsNoChangeThroughWhileAnotherNodeIsDown(t *testing.T) {
+	t.Parallel()
+	k := startWithTheImage(t)
+	install(k)
+	k.sh(set + `nodes.nodeSelector.no=where
+		kubectl wait --timeout 5m --for jsonpath={.status.updatedReplicas}=1 statefulset/freezeframe-node`)
+	k.hang("freezeframe-node-0")
+	k.sh("kubectl wait --timeout 5m --for jsonpath={.status.readyReplicas}=1 statefulset/freezeframe-node")
+	k.wantOutput("! "+restart, "not all nodes are ready")
 }

@@ -88,7 +88,7 @@ func (p *platform) addMachinesAndDisks() {
 			"metadata": {"name": "machine-%d", "labels": {"kubernetes.io/hostname": "machine-%[1]d", "topology.kubernetes.io/zone": "%c"}},
 			"status": {"allocatable": {"cpu": "8", "memory": "32Gi", "pods": "100"}}}`, i, zone), nil))
 	}
-	for i := range 9 { // two for each node, and three for a restore
+	for i := range 9 { // two for each node, and three for a restore or a fourth node
 		p.check(p.call(http.MethodPost, "/api/v1/persistentvolumes", fmt.Appendf(nil, `{"metadata": {"name": "disk-%d"},
 			"spec": {"capacity": {"storage": "100Gi"}, "accessModes": ["ReadWriteOnce"], "hostPath": {"path": %q}}}`, i, p.path("unused")), nil))
 	}

@@ -76,6 +76,7 @@ type kubelet struct {
 	addresses map[string]string
 	// started is each pod's first argument, by its UID.
 	started map[string]string
+	hung    sync.Map
 }
 
 // startKubelet takes its program from the image that has been pushed.
@@ -146,13 +147,22 @@ func (k *kubelet) runProbed(ctx context.Context, pod pod, cmd *exec.Cmd) error {
 	defer stop()
 	prober.Go(func() {
 		c := pod.Spec.Containers[0]
-		for reported := false; !reported && sleep.For(probing, pollEvery); {
-			if k.passes(probing, pod, c.LivenessProbe) && k.passes(probing, pod, c.ReadinessProbe) {
-				reported = k.report(pod, "Running", true)
+		for reported := false; sleep.For(probing, pollEvery); {
+			ready := !k.hangs(pod) && k.passes(probing, pod, c.LivenessProbe) && k.passes(probing, pod, c.ReadinessProbe)
+			if ready != reported && k.report(pod, "Running", ready) {
+				reported = ready
 			}
 		}
 	})
 	return cmd.Run()
+}
+
+// hang has a pod fail its probes from now on.
+func (k *kubelet) hang(name string) { k.hung.Store(name, true) }
+
+func (k *kubelet) hangs(pod pod) bool {
+	_, hung := k.hung.Load(pod.Metadata.Name)
+	return hung
 }
 
 // prober checks no certificate, like a kubelet.

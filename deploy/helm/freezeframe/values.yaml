@@ -68,3 +68,11 @@ service:
   type: ClusterIP
   port: 7400
   annotations: {}
+
+monitoring:
+  # Adds a PodMonitor and the alerts. Off, as they need the Prometheus Operator's resource types. Turn it on if you run that.
+  enabled: false
+  # A Secret whose entry "key" is what "freezeframe keys show monitor" prints.
+  keySecret: freezeframe-monitor
+  # Those by which your Prometheus picks its monitors and rules, such as release: kube-prometheus-stack.
+  labels: {}

@@ -34,7 +34,7 @@ spec:
         - --audit-log=/var/log/freezeframe/$(POD).audit.jsonl
         - --peer-address=$(POD).{{ include "freezeframe.nodesDomain" . }}:7700
         - --peer-listen=:7700
-        - --peers={{ include "freezeframe.peers" (list . $nodes.replicas) }}
+        - --peers=$(PEERS)
         {{- if $nodes.zones }}
         - --zone=$(ZONE)
         {{- end }}
@@ -45,6 +45,8 @@ spec:
       env:
         - name: POD
           valueFrom: {fieldRef: {fieldPath: metadata.name}}
+        - name: PEERS
+          valueFrom: {configMapKeyRef: {name: {{ .Release.Name }}-nodes, key: peers}}
         - name: ZONE
           valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
         {{- range $nodes.env }}

@@ -1,4 +1,4 @@
-{{/* The templates that take a list get the chart's context, and then "node", "edge" or "init". */}}
+{{/* The templates that take a list get the chart's context, and then "node", "edge", "init" or "monitoring". */}}
 
 {{- define "freezeframe.labels" -}}
 app.kubernetes.io/name: freezeframe

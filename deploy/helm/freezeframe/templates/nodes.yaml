@@ -25,6 +25,15 @@ spec:
     - {name: api, port: 7400}
     - {name: peer, port: 7700}
 ---
+# The list is kept out of the pods' template, so that adding or removing a node restarts no other. A member knows the others from its disk.
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: {{ .Release.Name }}-nodes
+  labels: {{- $labels | nindent 4 }}
+data:
+  peers: {{ include "freezeframe.peers" (list . $nodes.replicas) }}
+---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:

@@ -1,21 +1,6 @@
-{{- /* A Parallel set replaces its highest pod whatever the state of the others, and no disruption budget applies to that.
-So no roll may begin while some nodes are down, unless the set's annotation says that it is their repair. That annotation
-names one generation, so that it lets no later roll through. */}}
-{{- $set := print .Release.Name "-node" }}
-{{- $pod := sha256sum (include "freezeframe.nodePod" .) }}
-{{- $refusal := printf "not all nodes are ready, and this change may stop another, which leaves shards without a majority. Wait for them, or if it is their repair, accept that with: kubectl -n %s annotate --overwrite statefulset %s freezeframe/repair=" .Release.Namespace $set }}
-{{- $running := lookup "apps/v1" "StatefulSet" .Release.Namespace $set }}
-{{- $ready := dig "status" "readyReplicas" 0 $running | int }}
-{{- $wanted := dig "spec" "replicas" 0 $running | int }}
-{{- $generation := dig "metadata" "generation" 0 $running | toString }}
-{{- $rolls := ne $pod (dig "metadata" "annotations" "freezeframe/pod" "" $running) }}
-{{- $repairs := eq $generation (dig "metadata" "annotations" "freezeframe/repair" "" $running) }}
-{{- if and $rolls (gt $ready 0) (lt $ready $wanted) (not $repairs) }}
-{{- fail (print $refusal $generation) }}
-{{- end }}
-
-{{- /* The chart has no say in a rollback, a restart by kubectl or a sync by Argo CD. The API server does. */}}
+{{- /* The chart has no say in a rollback, a restart by kubectl or a sync by Argo CD. The API server does. _guards.tpl says what it refuses. */}}
 {{- if and .Values.nodes.guardRolls (semverCompare ">=1.30.0-0" .Capabilities.KubeVersion.Version) }}
+{{- $set := print .Release.Name "-node" }}
 {{- $name := print $set "." .Release.Namespace }}
 {{- $labels := include "freezeframe.labels" (list . "node") }}
 apiVersion: admissionregistration.k8s.io/v1
@@ -30,19 +15,11 @@ spec:
       - {apiGroups: [apps], apiVersions: [v1], resources: [statefulsets], resourceNames: [{{ $set }}], operations: [UPDATE]}
     namespaceSelector:
       matchLabels: {kubernetes.io/metadata.name: {{ .Release.Namespace | quote }}}
+  matchConditions:
+    - {name: rolls, expression: object.spec.template != oldObject.spec.template}
   variables:
-    # A roll that is stuck at its first node may be undone, as the next roll begins with that same node.
-    - name: stuckAtFirst
-      expression: >-
-        oldObject.status.?currentRevision != oldObject.status.?updateRevision && oldObject.status.?updatedReplicas.orValue(0) == 1 &&
-        oldObject.status.?currentReplicas.orValue(0) == oldObject.spec.replicas - 1
-  validations:
-    - expression: >-
-        object.spec.template == oldObject.spec.template || variables.stuckAtFirst ||
-        oldObject.status.?readyReplicas.orValue(0) == 0 || oldObject.status.readyReplicas >= oldObject.spec.replicas ||
-        oldObject.metadata.?annotations[?'freezeframe/repair'].orValue('') == string(oldObject.metadata.generation)
-      messageExpression: {{ printf "'%s' + string(oldObject.metadata.generation) + ' (a refused helm rollback is half done: finish it by naming the revision to go back to)'" $refusal | quote }}
-      reason: Forbidden
+    - {name: running, expression: oldObject}
+  {{- include "freezeframe.rollMayBegin" . | nindent 2 }}
 ---
 apiVersion: admissionregistration.k8s.io/v1
 kind: ValidatingAdmissionPolicyBinding
@@ -51,5 +28,41 @@ metadata:
   labels: {{- $labels | nindent 4 }}
 spec:
   policyName: {{ $name }}
+  validationActions: [Deny]
+---
+# By the time that a rollback reaches the set, Helm has taken the edges back. Its first step is to store the new revision in
+# a Secret, so refusing that changes nothing. The revision's content is compressed, and cannot be judged.
+#
+# This policy and its binding outlive the release. An API server stops watching a kind of parameter for good once no binding
+# names it (Kubernetes' issue 130887), and would then judge a later install by a stale set. Without the set they refuse nothing.
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicy
+metadata:
+  name: rollback.{{ $name }}
+  labels: {{- $labels | nindent 4 }}
+  annotations: {helm.sh/resource-policy: keep}
+spec:
+  failurePolicy: Fail
+  paramKind: {apiVersion: apps/v1, kind: StatefulSet}
+  matchConstraints:
+    resourceRules:
+      - {apiGroups: [""], apiVersions: [v1], resources: [secrets], operations: [CREATE]}
+    namespaceSelector:
+      matchLabels: {kubernetes.io/metadata.name: {{ .Release.Namespace | quote }}}
+    objectSelector:
+      matchLabels: {owner: helm, name: {{ .Release.Name | quote }}, status: pending-rollback}
+  variables:
+    - {name: running, expression: params}
+  {{- include "freezeframe.rollMayBegin" . | nindent 2 }}
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicyBinding
+metadata:
+  name: rollback.{{ $name }}
+  labels: {{- $labels | nindent 4 }}
+  annotations: {helm.sh/resource-policy: keep}
+spec:
+  policyName: rollback.{{ $name }}
+  paramRef: {name: {{ $set }}, namespace: {{ .Release.Namespace | quote }}, parameterNotFoundAction: Allow}
   validationActions: [Deny]
 {{- end }}
