@@ -9,6 +9,7 @@ import { type TestContext, test } from "node:test";
 import {
   JoinResponse,
   ListParticipantsResponse,
+  ListRoomsResponse,
   ParticipantInfo,
   TrackInfo,
   TrackSource,
@@ -52,9 +53,15 @@ async function startLiveKit(t: TestContext) {
     return new JoinResponse({ participant, otherParticipants, serverInfo });
   });
   const api = createServer((request, response) => {
-    response.statusCode = request.url === "/twirp/livekit.RoomService/ListParticipants" ? 200 : 404;
+    const answer = {
+      "/twirp/livekit.RoomService/ListRooms": new ListRoomsResponse({ rooms: [{ name: ROOM }] }),
+      "/twirp/livekit.RoomService/ListParticipants": new ListParticipantsResponse({
+        participants: [...present.values()],
+      }),
+    }[request.url ?? ""];
+    response.statusCode = answer ? 200 : 404;
     response.setHeader("Content-Type", "application/json").setHeader("Connection", "close");
-    response.end(new ListParticipantsResponse({ participants: [...present.values()] }).toJsonString());
+    response.end(answer?.toJsonString());
   });
   await once(api.listen(0, "127.0.0.1"), "listening");
   t.after(() => api.close());
@@ -89,9 +96,11 @@ test("the code of the LiveKit page leads to a verdict, and registers who has lef
   // The SDK gives a request ten real seconds, which a stalled machine may exceed.
   t.mock.method(AbortSignal, "timeout", () => t.signal);
   const { LIVEKIT_URL, present, webhook } = await startLiveKit(t);
+  // The page's timer is fired by hand, as a look takes real time.
+  const timer = t.mock.fn<(look: () => Promise<void>, ms: number) => void>();
   const { join, onWebhook } = await evaluate<Backend>(
     `${block(PAGE, "function join")}\n${block(PAGE, "function onWebhook")}`,
-    { register, LIVEKIT_URL, LIVEKIT_KEY, LIVEKIT_SECRET },
+    { register, setTimeout: timer, LIVEKIT_URL, LIVEKIT_KEY, LIVEKIT_SECRET },
     "{ join, onWebhook }",
   );
 
@@ -121,6 +130,15 @@ test("the code of the LiveKit page leads to a verdict, and registers who has lef
     return seconds * 1000 + 999;
   }
 
+  async function passMinutes(minutes: number) {
+    for (const until = Date.now() + minutes * 60_000; Date.now() < until;) {
+      const [look, ms] = timer.mock.calls.at(-1)?.arguments ?? assert.fail("the page never looks at the rooms");
+      await trial.pass(ms);
+      await trial.wait("a look at the rooms", look());
+    }
+  }
+  const leftAt = async (identity: string) => (await trial.stayOf(identity)).left_at ?? 0;
+
   // Both make a full reconnect, and the host's webhooks come out of order.
   await tell("joined", "u-host");
   await tell("left", "u-host");
@@ -130,19 +148,30 @@ test("the code of the LiveKit page leads to a verdict, and registers who has lef
   present.delete("u-anna");
   for (let minute = 0; minute < 8; minute++) {
     await tell("left", "u-anna");
-    await trial.pass(65_000);
+    await passMinutes(1);
     await tell("joined", "u-anna");
   }
   const gone = await tell("left", "u-anna");
-  await trial.pass(360_000);
-  await trial.eventually("Anna's leaving", async () => assert.equal((await trial.stayOf("u-anna")).left_at, gone));
+  await passMinutes(7);
+  assert.equal(await leftAt("u-anna"), gone);
   const early = register.mock.calls.filter(({ arguments: [, { left_at = Infinity }] }) => left_at < gone);
   assert.equal(early.length, 0);
-  assert.equal((await trial.stayOf("u-host")).left_at, undefined);
+  assert.equal(await leftAt("u-host"), 0);
 
   // Her laptop had only slept, and she owes reports again.
-  const back = await tell("joined", "u-anna");
-  assert.equal((await trial.stayOf("u-anna")).left_at, back + 86_400_000);
+  const woke = Date.now();
+  await tell("joined", "u-anna");
+  assert.ok((await leftAt("u-anna")) >= woke + 86_400_000);
+
+  // LiveKit drops the webhooks of the host's crash, and of the host's return.
+  const crashed = Date.now();
+  present.delete("u-host");
+  await passMinutes(8);
+  const noticed = await leftAt("u-host");
+  assert.ok(noticed >= crashed && noticed < Date.now() - 360_000, `the host left at ${noticed}, not ${crashed}`);
+  present.set("u-host", known.get("u-host") ?? assert.fail());
+  await passMinutes(1);
+  assert.ok((await leftAt("u-host")) > Date.now());
 });
 
 for (const [name, answer] of Object.entries<RequestListener>({
