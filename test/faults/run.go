@@ -77,7 +77,13 @@ func (r run) executeWith(ctx context.Context, binary string) (*check.Result, err
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(r.suffer(ctx, binary, events), events.Close(), ctx.Err()); err != nil {
+	measuring, stop := context.WithCancel(ctx)
+	measured := make(chan waits)
+	go func() { measured <- measureWaits(measuring) }()
+	err = r.suffer(ctx, binary, events)
+	stop()
+	fmt.Fprint(r.progress, (<-measured).warning())
+	if err := errors.Join(err, events.Close(), ctx.Err()); err != nil {
 		return nil, err
 	}
 	return check.File(path, check.Options{Binary: binary, OldBinary: r.oldBinary, Dir: r.dir, Timed: r.timed})
