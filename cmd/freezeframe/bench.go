@@ -24,11 +24,17 @@ func init() { commands = append(commands, newBenchCommand) }
 // The customer's largest room.
 const largestKeynote = 60_000
 
+// stormDefaults are the flags of the main job, for a storm that is not given others.
+var stormDefaults = map[string]string{
+	"participants": "60000", "tickets": "6000", "backfill": "10m", "ramp": "1m", "warmup": "20s", "duration": "4m", "slice": "20s",
+}
+
 type benchFlags struct {
 	plan               plan.Plan
 	local              load.Local
 	part, cluster, out string
 	keys, keepWrong    string
+	profiles, baseline string
 	start              int64
 }
 
@@ -37,11 +43,13 @@ func newBenchCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "bench",
 		Short: "Drive the standard mix at a cluster, check its answers, and print its speed and cost",
-		Long: `Drive the standard mix, the wide mix or a mix of calls at a cluster, with a real connection for each participant, and ask tickets meanwhile.
+		Long: `Drive the standard mix, the wide mix, a mix of calls or a real storm at a cluster, with a real connection for each participant, and ask tickets meanwhile.
 
 It starts a cluster of its own, unless --cluster, --node-url or --edge-url names one. It fails if
 a report is lost or never acknowledged, or a verdict differs from diagnose, but never for being slow.`,
 		Example: `  freezeframe bench --participants 100000 --keynote 60000 --backfill 5m --fault kill
+  freezeframe bench --storm --node-cores 8 --tickets 0 --out calm.json
+  freezeframe bench --storm --node-cores 8 --baseline calm.json
   freezeframe bench --participants 1500000 --part 0/12 --start 1799093520 --ramp 2m --duration 5m \
       --node-url ... --edge-url ... --keys keys.json --ca ca.pem --out part0.json`,
 		Args: cobra.NoArgs,
@@ -51,6 +59,7 @@ a report is lost or never acknowledged, or a verdict differs from diagnose, but 
 	b.addClusterFlags(cmd.Flags())
 	cmd.Flags().SortFlags = false
 	cmd.PersistentFlags().StringVar(&b.out, "out", "", "also write the result as JSON to this `file`")
+	cmd.PersistentFlags().StringVar(&b.baseline, "baseline", "", "count a storm's CPU a ticket over the result in this `file`, of the same storm with --tickets 0")
 	cmd.AddCommand(&cobra.Command{
 		Use:   "merge RESULT...",
 		Short: "Add up the results of a run's parts",
@@ -79,6 +88,9 @@ func (b *benchFlags) addLoadFlags(flags *pflag.FlagSet) {
 	// Shows what each room costs, which rooms of 50 hide; it has no gain to measure. Off, so that runs compare with the standard mix's.
 	// Turn it on to size a cluster for calls. See journal/what-a-room-costs.md.
 	flags.BoolVar(&l.Calls, "calls", false, "use the mix of calls: two or three to a room, and no keynote unless --keynote is given")
+	// Measures the main job; it has no gain of its own. Off, so that runs compare with the standard mix's, and as it takes six minutes.
+	// Turn it on to judge a change to tickets. See journal/real-storm.md.
+	flags.BoolVar(&l.Storm, "storm", false, "play a real storm: by default for 4m, on a keynote of 60000 with 10m of past, and 6000 tickets in the busiest minute")
 	flags.IntVar(&l.Relays, "relays", 0, "with --wide: how many relays the rooms share (default: one for 5000 participants, from 6 to 300)")
 	flags.IntVar(&l.TicketsPerMinute, "tickets", 5000, "tickets a minute")
 	flags.IntVar(&l.TimelinesPerMinute, "timelines", 60, "timelines of the keynote a minute")
@@ -104,6 +116,7 @@ func (b *benchFlags) addLoadFlags(flags *pflag.FlagSet) {
 	// Turn it on to size a cluster behind a proxy that passes none. See journal/json-posts.md.
 	flags.BoolVar(&l.JSON, "json-reports", false, "post reports as JSON over HTTP")
 	flags.StringVar(&b.keepWrong, "keep-wrong", "", "keep each wrongly answered ticket in this `directory`, for diagnose to replay")
+	flags.StringVar(&b.profiles, "profiles", "", "write the nodes' CPU profiles of the measured time to this `directory`")
 	flags.IntVar(&l.CheckReports, "check-reports", 200_000_000, "the most reports of one room to judge again offline; 0 judges none")
 }
 
@@ -111,6 +124,8 @@ func (b *benchFlags) addClusterFlags(flags *pflag.FlagSet) {
 	own, target := &b.local, &b.plan.Target
 	flags.IntVar(&own.Nodes, "nodes", 3, "own cluster: nodes")
 	flags.IntVar(&own.Edges, "edges", -1, "own cluster: edges; with -1, one for each 17000 connections")
+	flags.StringVar(&own.Binary, "servers", "", "own cluster: run this other build's executable `file` as its nodes and edges")
+	flags.IntVar(&own.NodeCores, "node-cores", 0, "own cluster: hold the nodes to this many cores in all, and the load and the edges to the others (needs taskset)")
 	flags.BoolVar(&own.TLS, "tls", true, "own cluster: use TLS")
 	flags.StringVar(&own.Dir, "data", "", "own cluster: keep its data and logs in this `directory`")
 	flags.IntVar(&own.Port, "port", 0, "own cluster: the first of its 1000 ports (default: free ones)")
@@ -138,18 +153,22 @@ func (b *benchFlags) addClusterFlags(flags *pflag.FlagSet) {
 
 func (b *benchFlags) run(cmd *cobra.Command) error {
 	p := &b.plan
-	if !cmd.Flags().Changed("keynote") && !p.Calls {
-		p.Keynote = min(p.Participants/4*2, largestKeynote)
+	if err := b.fillInDefaults(cmd.Flags()); err != nil {
+		return err
 	}
 	own := b.cluster == "" && len(p.Target.ReportURLs()) == 0
 	if err := b.validate(own); err != nil {
 		return usageError{err}
 	}
+	// A baseline that will not do must not cost a whole run.
+	if _, err := b.readBaseline(&p.Load); err != nil {
+		return err
+	}
 	self, err := os.Executable()
 	if err != nil {
 		return err
 	}
-	options := load.Options{Worker: []string{self, "bench", "worker"}, Progress: cmd.ErrOrStderr(), KeepWrong: b.keepWrong}
+	options := load.Options{Worker: []string{self, "bench", "worker"}, Progress: cmd.ErrOrStderr(), KeepWrong: b.keepWrong, Profiles: b.profiles}
 	if own {
 		result, err := load.RunLocal(cmd.Context(), p.Load, b.local, options)
 		return b.finish(cmd, result, err)
@@ -160,6 +179,31 @@ func (b *benchFlags) run(cmd *cobra.Command) error {
 	p.Start = cmp.Or(b.start*1000, load.StartSoon())
 	result, err := load.Run(cmd.Context(), p, options)
 	return b.finish(cmd, result, err)
+}
+
+// fillInDefaults sets those that depend on other flags.
+func (b *benchFlags) fillInDefaults(flags *pflag.FlagSet) (err error) {
+	p := &b.plan
+	for name, value := range stormDefaults {
+		if p.Storm && !flags.Changed(name) {
+			err = errors.Join(err, flags.Set(name, value))
+		}
+	}
+	switch {
+	case flags.Changed("keynote"):
+	case p.Storm:
+		p.Keynote = p.Participants
+	case !p.Calls:
+		p.Keynote = min(p.Participants/4*2, largestKeynote)
+	}
+	return err
+}
+
+func (b *benchFlags) readBaseline(of *plan.Load) (*tally.Result, error) {
+	if b.baseline == "" {
+		return nil, nil
+	}
+	return tally.ReadBaseline(b.baseline, of)
 }
 
 func (b *benchFlags) validate(own bool) error {
@@ -179,8 +223,10 @@ func (b *benchFlags) validate(own bool) error {
 		return errors.New("there is no edge to kill")
 	case own && (p.Parts > 1 || p.AckOnly || b.start != 0):
 		return errors.New("--part, --start and --ack-only need the URLs of running servers")
-	case !own && (b.local.Fault != load.NoFault || b.local.Chores):
-		return errors.New("--fault and --chores need a cluster of the benchmark's own")
+	case b.local.NodeCores < 0:
+		return errors.New("--node-cores cannot be negative")
+	case !own && (b.local.Fault != load.NoFault || b.local.Chores || b.local.Binary != "" || b.local.NodeCores > 0):
+		return errors.New("--fault, --chores, --servers and --node-cores need a cluster of the benchmark's own")
 	case !own && b.cluster == "" && !p.AckOnly && (len(p.Target.Nodes) == 0 || b.keys == ""):
 		return errors.New("a running cluster needs --node-url and --keys, or --cluster")
 	case p.Parts > 1 && b.start == 0:
@@ -216,5 +262,6 @@ func (b *benchFlags) finish(cmd *cobra.Command, result *tally.Result, err error)
 	if b.out != "" {
 		err = errors.Join(err, result.WriteFile(b.out))
 	}
-	return errors.Join(err, result.Print(cmd.OutOrStdout()), result.Err())
+	baseline, unread := b.readBaseline(&result.Load)
+	return errors.Join(err, unread, result.Print(cmd.OutOrStdout(), baseline), result.Err())
 }

@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -9,6 +10,25 @@ import (
 
 	"example.com/freezeframe/internal/tools/load/tally"
 )
+
+func TestBenchPlaysAStormOnARoomWithAPast(t *testing.T) {
+	t.Parallel()
+	path, profiles := filepath.Join(t.TempDir(), "result.json"), t.TempDir()
+	small := strings.Fields("bench --storm --participants=200 --tickets=150 --backfill=2m --ramp=2s --warmup=1s --duration=15s --slice=5s --drain=2m")
+	out, err := exec.CommandContext(t.Context(), binary(), append(small, "--servers", binary(), "--profiles", profiles, "--out", path)...).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	r, err := tally.ReadFiles([]string{path})
+	check(t, err)
+	written, err := os.ReadDir(profiles)
+	check(t, err)
+	aged, asked := r.Reports.Acked > 200*80, r.Storm.Tickets() > 30 && r.Outcomes[tally.Right] > 0
+	checked := r.Checks.Digests > r.Storm.Tickets() && r.Checks.Covered == r.Keynote.Acked
+	if !aged || !asked || !checked || len(written) != 3 {
+		t.Errorf("aged %t, asked %t, checked %t, and %d profiles:\n%s", aged, asked, checked, len(written), out)
+	}
+}
 
 // The benchmark fails by itself if a report is lost or a verdict differs from diagnose. Here it must also have looked.
 func TestBenchChecksEveryWayOfSending(t *testing.T) {

@@ -42,6 +42,8 @@ type Config struct {
 	TLS bool
 	// NodeFlags and EdgeFlags are added to the command lines, such as "--lateness=5s".
 	NodeFlags, EdgeFlags []string
+	// NodePrefix, if set, is a command that runs a node's in its own place, such as "taskset", "-c", "0-7".
+	NodePrefix []string
 	// Env is added to the environment of each process, such as "GOMAXPROCS=4".
 	Env []string
 	// Announce lets Find, and so `freezeframe ask`, discover the cluster while it runs.
@@ -157,7 +159,7 @@ func (c *Config) plan(held *ports) (*Manifest, error) {
 	for i, peer := range peers {
 		dir := filepath.Join(c.Dir, "node"+strconv.Itoa(i))
 		p := process("node", i, addresses[i], []string{"--data=" + dir, "--peer-address=" + peer}, c.NodeFlags)
-		p.Dir, p.Peer = dir, peer
+		p.Dir, p.Peer, p.Command = dir, peer, slices.Concat(c.NodePrefix, p.Command)
 		if earlier != nil && len(earlier.Edges) > c.Edges {
 			// A node waits for as many edges as it remembers before it closes any window.
 			_ = os.Remove(filepath.Join(dir, "edges"))

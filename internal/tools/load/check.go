@@ -65,6 +65,7 @@ func (c *conductor) check(ctx context.Context, samples []crowd.Sample) {
 			undone("digests", c.checkDigests(ctx, room, asked))
 		}
 	}
+	c.countStorm()
 	c.result.Premature = countPremature(c.asked, c.delayed)
 	for _, t := range c.asked {
 		c.result.Ticket(t.due, t.wait, t.outcome)

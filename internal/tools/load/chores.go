@@ -22,12 +22,7 @@ import (
 const backends = 16
 
 // timeChores times the jobs beside the main one, on the cluster that a run has filled.
-func timeChores(ctx context.Context, cluster *launch.Cluster, p *plan.Plan, run *tally.Result) (chores []tally.Chore, err error) {
-	api, err := cluster.Client()
-	if err != nil {
-		return nil, err
-	}
-	defer api.Close()
+func timeChores(ctx context.Context, cluster *launch.Cluster, api *apiclient.Client, p *plan.Plan, run *tally.Result) (chores []tally.Chore, err error) {
 	rooms, err := p.Mix()
 	if err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/freezeframe/internal/diagnosis/rules"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/query"
@@ -24,7 +25,7 @@ const (
 	keynoteTickets, roomTickets = 40, 5
 	// judgedRooms bounds the small rooms that are judged again.
 	judgedRooms = 200
-	// A room of hugeRoom seats is too large to export, or to judge all its tickets again. Of those, sampledTickets are.
+	// A room of hugeRoom seats is too large to export, as is a storm's. Of their tickets, sampledTickets are judged again.
 	hugeRoom, sampledTickets = 100_000, 100
 	// replayCost is several times the CPU that it takes to make a report again and build its lane.
 	replayCost = 20 * time.Microsecond
@@ -64,14 +65,20 @@ func (c *conductor) checkDigests(ctx context.Context, room *mix.Room, asked []*t
 	if known.Length() < 2*liveLag {
 		return fmt.Errorf("room %s needs more than %d reports", room.ID, c.plan.CheckReports)
 	}
-	asked = slices.DeleteFunc(asked, func(t *ticket) bool { return t.span.To+readsAfter > until })
+	unknown := func(t *ticket) bool { return t.span.To+readsAfter > until }
+	asked = slices.DeleteFunc(asked, unknown)
 	again, ask := c.freshTickets(room, known), c.closed
 	if room.Size >= hugeRoom {
-		asked, ask = sample(asked, sampledTickets), c.onceSettled
+		ask = c.onceSettled
+	}
+	if c.tooLarge(room) {
+		asked = sample(asked, sampledTickets)
 		for _, t := range asked {
 			again = append(again, t.drawn.Ticket)
 		}
-		c.say("asking %d tickets on room %s once they are final, and judging them offline", len(again), room.ID)
+		// Hardly any first answer of a storm is final, but its consoles poll until theirs are.
+		asked = append(asked, sample(slices.DeleteFunc(c.stormFinals(), unknown), sampledTickets)...)
+		c.say("asking %d tickets on room %s again, and judging them offline", len(again), room.ID)
 	}
 	verdicts := make([]*verdict.Verdict, len(again))
 	for i, t := range again {
@@ -79,6 +86,10 @@ func (c *conductor) checkDigests(ctx context.Context, room *mix.Room, asked []*t
 		verdicts[i], err = ask(ctx, t)
 		if err != nil {
 			return err
+		}
+		if theirs := verdicts[i].RulesVersion; theirs != rules.Version {
+			c.complain("no digest is compared, as the servers have version %d of the rules, and the benchmark has %d", theirs, rules.Version)
+			return nil
 		}
 	}
 	// The evidence is fetched last, when all that those verdicts read of other parts' rooms is in.
@@ -103,6 +114,11 @@ func (c *conductor) checkDigests(ctx context.Context, room *mix.Room, asked []*t
 		}
 	}
 	return nil
+}
+
+// tooLarge reports whether a room is too large to export, or to judge all its tickets again.
+func (c *conductor) tooLarge(room *mix.Room) bool {
+	return room.Size >= hugeRoom || c.plan.Storm && room.First == 0
 }
 
 // sample picks at most so many of the tickets, by chance, as an even stride could keep in step with their kinds.
@@ -131,7 +147,7 @@ func (c *conductor) checkFinal(ctx context.Context, t *ticket, whole *query.Serv
 		}
 		revised = now.Status == verdict.Revised && now.Digest == want.Digest
 	}
-	if revised && room.Size >= hugeRoom {
+	if revised && c.tooLarge(room) {
 		c.complain("a final verdict is now revised and right, but its room is too large to find out which reports were late")
 		return nil
 	}

@@ -15,11 +15,13 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"example.com/freezeframe/internal/apiclient"
 	"example.com/freezeframe/internal/tools/load/balancer"
 	"example.com/freezeframe/internal/tools/load/crowd"
 	"example.com/freezeframe/internal/tools/load/plan"
 	"example.com/freezeframe/internal/tools/load/tally"
 	"example.com/freezeframe/internal/tools/sim/mix"
+	"example.com/freezeframe/internal/tools/sim/world"
 	"example.com/freezeframe/report"
 )
 
@@ -33,6 +35,10 @@ type Options struct {
 	Progress io.Writer
 	// KeepWrong, if set, is the directory in which wrongly answered tickets are kept.
 	KeepWrong string
+	// Profiles, if set, is the directory to which the nodes' CPU profiles of the measured time are written.
+	Profiles string
+	// away is the time for which a process of the cluster is killed or paused, if one is.
+	away world.Span
 }
 
 // conductor runs everything of a part but its participants.
@@ -41,12 +47,15 @@ type conductor struct {
 	plan  *plan.Plan
 	rooms *mix.Mix
 	nodes *balancer.Nodes
+	// config is that of a client of all the nodes.
+	config apiclient.Config
 	// unanswered has a place for each ticket that is on its way.
 	unanswered *semaphore.Weighted
 
 	mu      sync.Mutex
 	result  *tally.Result
 	asked   []*ticket
+	storm   []*stormTicket
 	wrong   []*wrongTicket
 	workers []io.Writer
 	delayed []crowd.Delayed
@@ -69,7 +78,7 @@ func Run(ctx context.Context, p *plan.Plan, options Options) (*tally.Result, err
 	if err != nil {
 		return nil, err
 	}
-	c := &conductor{Options: options, plan: p, rooms: rooms, nodes: balancer.NewNodes(config), unanswered: semaphore.NewWeighted(mostUnanswered), result: tally.New(p.Load)}
+	c := &conductor{Options: options, plan: p, rooms: rooms, config: config, nodes: balancer.NewNodes(config), unanswered: semaphore.NewWeighted(mostUnanswered), result: tally.New(p.Load)}
 	defer c.nodes.Close()
 	if err := c.reach(ctx); err != nil {
 		return nil, err
@@ -113,7 +122,12 @@ func (c *conductor) run(ctx context.Context) error {
 	if p.Part == 0 {
 		beside.Go(func() { c.meterServers(ctx) })
 	}
-	if !p.AckOnly {
+	if c.Profiles != "" {
+		beside.Go(func() { c.profileNodes(ctx) })
+	}
+	if p.Storm {
+		beside.Go(func() { c.askStorm(ctx) })
+	} else if !p.AckOnly {
 		beside.Go(func() { c.openLoop(ctx, p.TicketsPerMinute, c.askTicket) })
 		beside.Go(func() { c.openLoop(ctx, p.TimelinesPerMinute, c.askTimeline) })
 		beside.Go(func() { c.openLoop(ctx, finalityProbesPerMinute, c.probeFinality) })

@@ -12,6 +12,7 @@ import (
 	"example.com/freezeframe/internal/tools/launch"
 	"example.com/freezeframe/internal/tools/load/plan"
 	"example.com/freezeframe/internal/tools/load/tally"
+	"example.com/freezeframe/internal/tools/sim/world"
 )
 
 const (
@@ -47,6 +48,8 @@ type Local struct {
 	FaultFor time.Duration
 	// Chores asks for registration, export, restart and rebuilding to be timed after the run.
 	Chores bool
+	// NodeCores, if set, is how many cores the nodes have in all. The load and the edges get the others.
+	NodeCores int
 }
 
 // StartSoon is the Start for a run of one part that begins now.
@@ -63,6 +66,12 @@ func RunLocal(ctx context.Context, load plan.Load, local Local, options Options)
 	if load.PerMessage > 0 {
 		pace := []string{fmt.Sprint("--pace=", min(load.PerMessage, longestPace))}
 		local.NodeFlags, local.EdgeFlags = slices.Concat(pace, local.NodeFlags), slices.Concat(pace, local.EdgeFlags)
+	}
+	if local.NodeCores > 0 {
+		var err error
+		if local.NodePrefix, err = setCoresAside(ctx, local.NodeCores); err != nil {
+			return nil, err
+		}
 	}
 	if local.Dir == "" {
 		dir, err := os.MkdirTemp("", "freezeframe-bench-")
@@ -81,10 +90,20 @@ func RunLocal(ctx context.Context, load plan.Load, local Local, options Options)
 		return nil, err
 	}
 	defer cluster.Stop()
+	api, err := cluster.Client()
+	if err != nil {
+		return nil, err
+	}
+	defer api.Close()
 
 	load.Start = StartSoon()
 	p := &plan.Plan{Load: load, Target: TargetOf(&cluster.Manifest)}
+	if local.Fault != NoFault {
+		options.away = world.Span{From: p.Upset().UnixMilli(), To: p.Upset().Add(local.FaultFor).UnixMilli()}
+	}
 	running, stop := context.WithCancel(ctx)
+	nodes, nodeTimes := slices.Clone(cluster.Nodes), make(chan []tally.NodeTime, 1)
+	go func() { nodeTimes <- meterNodeTimes(running, p, api, nodes) }()
 	faulted := make(chan error, 1)
 	go func() { faulted <- local.inject(running, cluster, p, &options) }()
 	result, err := Run(ctx, p, options)
@@ -93,12 +112,16 @@ func RunLocal(ctx context.Context, load plan.Load, local Local, options Options)
 	if err != nil {
 		return nil, err
 	}
+	result.Nodes = <-nodeTimes
+	if local.NodeCores > 0 {
+		result.Setting += fmt.Sprintf("; the nodes have %d cores in all", local.NodeCores)
+	}
 	if local.Fault != NoFault {
 		result.Setting += fmt.Sprintf("; fault %q at %s, for %s", local.Fault, (load.Duration / 3).Round(time.Second/10), local.FaultFor)
 	}
 	if local.Chores {
 		options.say("timing the chores")
-		result.Chores, err = timeChores(ctx, cluster, p, result)
+		result.Chores, err = timeChores(ctx, cluster, api, p, result)
 	}
 	return result, err
 }

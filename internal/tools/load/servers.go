@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
+	"example.com/freezeframe/internal/apiclient"
 	"example.com/freezeframe/internal/tools/load/tally"
 )
 
@@ -47,22 +48,28 @@ func (c *conductor) meterDisk(node tally.Reading) {
 }
 
 func (c *conductor) metrics(ctx context.Context, url string) tally.Reading {
-	ctx, cancel := context.WithTimeout(ctx, metricsPatience)
-	defer cancel()
-	text, err := c.nodes.Client().Metrics(ctx, url)
+	reading, err := readMetrics(ctx, c.nodes.Client(), url)
 	if err != nil {
 		c.complain("reading metrics: %s", tally.Reason(err))
-		return nil
+	}
+	return reading
+}
+
+func readMetrics(ctx context.Context, api *apiclient.Client, url string) (tally.Reading, error) {
+	ctx, cancel := context.WithTimeout(ctx, metricsPatience)
+	defer cancel()
+	text, err := api.Metrics(ctx, url)
+	if err != nil {
+		return nil, err
 	}
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(bytes.NewReader(text))
 	if err != nil {
-		c.complain("reading metrics: %v", err)
-		return nil
+		return nil, err
 	}
 	reading := tally.Reading{}
 	for _, family := range families {
 		reading.Add(family)
 	}
-	return reading
+	return reading, nil
 }

@@ -41,11 +41,15 @@ type wrongTicket struct {
 }
 
 // noteWrong remembers a wrong ticket, and prints the first few with times in ms from the start.
-func (c *conductor) noteWrong(w *wrongTicket) {
+func (c *conductor) noteWrong(t *ticket, answer truth.Truth) {
+	person := t.drawn.Person
+	w := &wrongTicket{
+		drawn: t.drawn, Text: t.text, Due: t.due, Straggles: person.Straggles, Sends: len(person.Tracks) > 0,
+		RoomSize: t.drawn.In().Size, Truth: answer, Guilty: t.drawn.Guilty(), Verdict: t.verdict,
+	}
 	c.count(func() {
 		if len(c.wrong) < wrongShown {
-			t := w.drawn
-			c.say("wrong: room %s, %s, from %d to %d: %+v, not %+v", t.Room, t.Participant, t.From-c.plan.Start, t.To-c.plan.Start, w.Verdict.Blame, w.Truth.Blame)
+			c.say("wrong: room %s, %s, from %d to %d: %+v, not %+v", t.room, t.participant, t.drawn.From-c.plan.Start, t.drawn.To-c.plan.Start, w.Verdict.Blame, w.Truth.Blame)
 		}
 		if len(c.wrong) < wrongKept {
 			c.wrong = append(c.wrong, w)

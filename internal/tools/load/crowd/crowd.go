@@ -56,10 +56,12 @@ type Sample struct {
 // session is one simulated participant's stay.
 type session struct {
 	Sample
-	stream  *world.Stream
-	joins   int64 // when it registers and connects
-	keynote bool
-	token   string
+	stream *world.Stream
+	joins  int64 // when it registers
+	// connects is when it then connects, if that is not at once.
+	connects int64
+	keynote  bool
+	token    string
 	// registered is when that was acknowledged, or 0.
 	registered int64
 
@@ -136,12 +138,16 @@ func (c *crowd) cast(rooms *mix.Mix, seats []int) {
 				break
 			}
 			s := &session{Sample: Sample{Seat: seat, Nth: nth}, stream: stream, joins: stream.Person.JoinedAt, keynote: seat < p.Keynote}
-			s.box.Phase, s.nextDue = outbox.AnyPhase(), c.nextDue(stream)
-			if s.keynote && !p.JoinInRamp {
-				s.joins = max(s.joins, p.Start+p.Ramp.Milliseconds()*int64(seat)/int64(p.Keynote))
-			} else if !s.keynote {
+			s.box.Phase, s.nextDue = outbox.AnyPhase(), c.nextDue(s)
+			switch {
+			case !s.keynote:
 				// A room's first sessions join within a second, and are registered in one request.
 				s.joins = max(s.joins, stream.Room.Stage[0].JoinedAt+1000)
+			case p.Storm:
+				// All of the room's past is registered at the start. Any later, it would be late, and no verdict would turn final.
+				s.joins, s.connects = max(s.joins, p.Start), p.FastForward(s.joins)
+			case !p.JoinInRamp:
+				s.joins = max(s.joins, p.Start+p.Ramp.Milliseconds()*int64(seat)/int64(p.Keynote))
 			}
 			c.sessions = append(c.sessions, s)
 		}
@@ -220,18 +226,34 @@ func Blank() report.Report {
 }
 
 // due is when a report is sent. As the rooms close, stragglers send all that they have.
-func (c *crowd) due(d world.Delivery) int64 { return min(d.At, c.closes) }
+func (c *crowd) due(s *session, d world.Delivery) int64 {
+	live := c.plan.Start + c.plan.Ramp.Milliseconds()
+	if !c.plan.Storm || !s.keynote || d.At >= live {
+		return min(d.At, c.closes)
+	}
+	// While the past is played, a session sends once a second all that has come due. That costs far less than a wake for each report.
+	const second = 1000
+	due := c.plan.FastForward(d.At)
+	return min(due+second-(due+int64(s.Seat))%second, live)
+}
 
 const never = math.MaxInt64
 
-func (c *crowd) nextDue(stream *world.Stream) int64 {
-	if d, more := stream.Peek(); more {
-		return c.due(d)
+func (c *crowd) nextDue(s *session) int64 {
+	if d, more := s.stream.Peek(); more {
+		return c.due(s, d)
 	}
 	return never
 }
 
-// offer and ack count one report. The caller holds mu.
+// offer and ack count one report, and refused one refusal of reports. The caller holds mu.
+
+func (c *crowd) refused(now int64) {
+	c.tally.Reports.Refusals++
+	if slice := c.tally.At(now); slice != nil {
+		slice.Reports.Refusals++
+	}
+}
 
 func (c *crowd) offer(s *session, due int64) {
 	c.tally.Reports.Offered++
@@ -272,7 +294,7 @@ func (c *crowd) countUnsent() {
 	var r report.Report
 	for _, s := range c.sessions {
 		for d, ok := s.stream.Next(&r); ok; d, ok = s.stream.Next(&r) {
-			c.offer(s, c.due(d))
+			c.offer(s, c.due(s, d))
 		}
 	}
 }

@@ -34,9 +34,9 @@ func (l *loop) attach(s *session) {
 			k.address = l.filling.address + 1
 		}
 		l.filling = k
-		l.redials.add(l.ms, k)
+		l.redials.add(max(l.ms, s.connects), k)
 	}
-	s.link, s.channel, s.resting = k, uint64(len(k.sessions)), l.ms
+	s.link, s.channel, s.resting = k, uint64(len(k.sessions)), max(l.ms, s.connects)
 	k.sessions = append(k.sessions, s)
 	k.members++
 }
@@ -73,7 +73,7 @@ func (l *loop) connected(d dialed) {
 	}
 	for _, s := range k.sessions {
 		if s != nil {
-			s.resting = l.ms
+			s.resting = max(l.ms, s.connects)
 			l.queue(s)
 		}
 	}

@@ -199,11 +199,11 @@ func (l *loop) nextTurn(s *session, due int64) int64 {
 func (l *loop) makeReport(s *session) {
 	r := &l.report
 	d, _ := s.stream.Next(r)
-	due := l.due(d)
+	due := l.due(s, d)
 	l.offer(s, due)
-	s.made, s.nextDue = r.Seq+1, l.nextDue(s.stream)
+	s.made, s.nextDue = r.Seq+1, l.nextDue(s)
 	// A report that was held up for long is old news, and its alarm would have lapsed.
-	if l.plan.PerMessage == 0 && d.At-d.End < staleMillis {
+	if l.plan.PerMessage == 0 && max(due, d.At)-d.End < staleMillis {
 		s.box.Gather(&l.scratch, r, due)
 	} else {
 		s.box.Add(&l.scratch, r, due)
@@ -211,7 +211,8 @@ func (l *loop) makeReport(s *session) {
 	if d.Twice {
 		s.box.Add(&l.scratch, r, due)
 	}
-	if r.Last.On() || d.At > d.End {
+	// A page that is closed with no last report sends what it has gathered all the same, so that the checks know what the cluster has.
+	if s.nextDue == never || d.At > d.End {
 		s.box.Hurry()
 	}
 	// A duplicate can fill a message before its turn. That report is late because its making was put off, which says nothing of the service.
@@ -359,6 +360,7 @@ func (l *loop) handle(s *session, f *wire.Frame) error {
 		return err
 	}
 	if f.Kind == wire.Refusal {
+		l.refused(l.ms)
 		l.tally.Complain("stream: %s: %s", f.Code, tally.General(string(f.Bytes)))
 		switch f.Action {
 		case wire.Retry:

@@ -2,6 +2,7 @@ package crowd
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,7 +50,7 @@ func (p *poster) gather(ctx context.Context) bool {
 	p.batch, p.dues = p.batch[:0], p.dues[:0]
 	for distinct := 0; len(p.batch) < outbox.Window; distinct++ {
 		d, ok := p.session.stream.Peek()
-		due := p.due(d)
+		due := p.due(p.session, d)
 		if !ok || distinct >= max(p.plan.PerMessage, 1) && due > time.Now().UnixMilli() || !tally.Sleep(ctx, time.UnixMilli(due)) {
 			break
 		}
@@ -76,6 +77,9 @@ func (p *poster) send(ctx context.Context) bool {
 		_, err := p.client.Report(ctx, p.session.token, p.batch)
 		if err == nil {
 			break
+		}
+		if _, refused := errors.AsType[*apiclient.Error](err); refused {
+			p.count(func() { p.refused(time.Now().UnixMilli()) })
 		}
 		p.hangUp()
 		p.address++

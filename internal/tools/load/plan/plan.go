@@ -4,6 +4,7 @@ package plan
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"example.com/freezeframe/internal/apiclient"
 	"example.com/freezeframe/internal/tools/sim/mix"
+	"example.com/freezeframe/internal/tools/sim/world"
 )
 
 // ConnectionsPerProcess leaves room for churn below the 18,000 that an edge takes with 20,000 open files.
@@ -26,6 +28,12 @@ const firstFailure = 3 * time.Second
 
 // sessionsPerWorker bounds a worker that packs its sessions, by what one core can simulate during a keynote's fault.
 const sessionsPerWorker = 50_000
+
+// stormSeatsPerWorker is what one core can simulate while it plays ten minutes of a storm's past in one.
+const stormSeatsPerWorker = 5000
+
+// longestStormRamp leaves a margin to the default lateness allowance, which runs from the registrations at the start.
+const longestStormRamp = 100 * time.Second
 
 // JSON is the option with which a Load, and whatever holds one, is written and read.
 var JSON = jsonv1.FormatDurationAsNano(true)
@@ -42,6 +50,9 @@ type Load struct {
 	Relays int  `json:"relays"`
 	// Calls makes every room but the keynote a call of two or three.
 	Calls bool `json:"calls,omitzero"`
+	// Storm makes the keynote that of a real storm. Its Backfill is then played during the Ramp, in order of time,
+	// and TicketsPerMinute is the rate of the busiest minute.
+	Storm bool `json:"storm,omitzero"`
 	// Start is in Unix ms.
 	Start    int64         `json:"start"`
 	Ramp     time.Duration `json:"ramp_ns"`
@@ -106,6 +117,10 @@ func (l *Load) Validate() error {
 		return errors.New("times and counts cannot be negative")
 	case l.Relays != 0 && (!l.Wide || l.Relays < 2):
 		return errors.New("only the wide mix takes a number of relays, of at least 2")
+	case l.Storm && (l.Keynote < mix.SmallestStorm || l.Wide || l.JoinInRamp || l.JoinBurst > 0 || l.AckOnly):
+		return fmt.Errorf("a storm needs a keynote of at least %d who join in its own way, a cluster to ask, and not the wide mix", mix.SmallestStorm)
+	case l.Storm && (l.Ramp < time.Second || l.Ramp > longestStormRamp):
+		return fmt.Errorf("a storm's ramp takes from 1s to %s, or the reports of its past would be late", longestStormRamp)
 	case l.Backfill > 0 && l.JoinBurst > 0:
 		return errors.New("a keynote cannot have both a past to backfill and a join burst")
 	case l.JoinInRamp && l.Backfill+l.JoinBurst > 0:
@@ -160,7 +175,21 @@ func (l *Load) Mix() (*mix.Mix, error) {
 	if l.JoinInRamp {
 		config.KeynoteJoin, config.KeynoteWaits = l.Ramp, true
 	}
+	if l.Storm {
+		config.Storm = world.Span{From: l.Measured().UnixMilli(), To: l.End().UnixMilli()}
+	}
 	return mix.New(config)
+}
+
+// FastForward returns when a storm's keynote does what the simulation has it do at time t. Both are in Unix ms.
+// Its past and the ramp's own time are played within the ramp. From then on it is live.
+func (l *Load) FastForward(t int64) int64 {
+	ramp := l.Ramp.Milliseconds()
+	live := l.Start + ramp
+	if t >= live {
+		return t
+	}
+	return live - (live-t)*ramp/(ramp+l.Backfill.Milliseconds())
 }
 
 // Connections is how many connections the whole run holds.
@@ -168,6 +197,9 @@ func (l *Load) Connections() int { return ceilDiv(l.Participants, l.Pack) }
 
 // Workers is how many worker processes each part has.
 func (l *Load) Workers() int {
+	if l.Storm {
+		return ceilDiv(l.Participants, l.Parts*stormSeatsPerWorker)
+	}
 	return ceilDiv(l.Participants, l.Parts*min(ConnectionsPerProcess*l.Pack, sessionsPerWorker))
 }
 

@@ -79,7 +79,8 @@ func ratio(a, b float64) float64 {
 }
 
 // Print writes the result for people: a table of the slices, and then the whole.
-func (r *Result) Print(w io.Writer) error {
+// Baseline, if not nil, is the same storm with no tickets.
+func (r *Result) Print(w io.Writer, baseline *Result) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprint(table, "from\tconnections\toffered/s\tacked/s\ta message\tprompt ack p99\tanswer p50\tp99\tmax\tmisses\tnode cores\tedge cores\tserver GiB\t\n")
 	for i := range r.Slices {
@@ -107,6 +108,12 @@ func (r *Result) Print(w io.Writer) error {
 		line(c.Name, "%.2f s for %d %s, %.0f a second", c.Seconds, c.Count, c.Unit, ratio(float64(c.Count), c.Seconds))
 	}
 	r.printCost(line, &f)
+	for i := range r.Nodes {
+		r.Nodes[i].print(line, r.Load.Duration)
+	}
+	if r.Storm.Tickets() > 0 {
+		r.printStorm(line, baseline)
+	}
 	return table.Flush()
 }
 
@@ -135,6 +142,9 @@ func (r *Result) printLoad(line printer, f *Figures) {
 	if l.Wide {
 		mix = "wide mix"
 	}
+	if l.Storm {
+		mix = fmt.Sprintf("real storm in a room that is %s old", l.Measured().Sub(l.KeynoteStart()))
+	}
 	if l.Calls {
 		mix += " with calls for rooms"
 	}
@@ -153,19 +163,17 @@ func (r *Result) printLoad(line printer, f *Figures) {
 }
 
 func (r *Result) printAnswers(line printer, f *Figures) {
-	var outcomes []string
-	for _, o := range []Outcome{Right, Undecided, Lesser, Ungraded, Unproven, Wrong, Differs, Refused, Failed} {
-		outcomes = append(outcomes, fmt.Sprintf("%d %s", r.Outcomes[o], o))
-	}
 	line("ramp", "%d sessions registered in %.1f s, %.0f a second; requests waited %s",
 		r.Ramp.Sessions, r.Ramp.Seconds, ratio(float64(r.Ramp.Sessions), r.Ramp.Seconds), r.Ramp.Waits.Spread())
 	line("registrations", "%s", r.Registration.Spread())
 	line("tickets", "%s, with %d misses as endless waits", f.Tickets, f.Misses)
 	line("answers alone", "%s", f.Answers)
-	line("outcomes", "%s", strings.Join(outcomes, ", "))
+	line("outcomes", "%s", r.Outcomes)
 	line("timelines", "%s", r.Timelines.Spread())
-	line("time to final", "%s", r.Finality.Spread())
-	line("time to right verdict", "%s", r.RightVerdict.Spread())
+	if !r.Load.Storm {
+		line("time to final", "%s", r.Finality.Spread())
+		line("time to right verdict", "%s", r.RightVerdict.Spread())
+	}
 	c := r.Checks
 	line("against diagnose", "%d digests (%d final, %d on the keynote), %d differ", c.Digests, c.Final, c.Keynote, c.Different)
 	line("saved once", "%d reports in exports, %d faulty; the keynote covers %d of %d acknowledged", c.Exported, c.Faulty, c.Covered, r.Keynote.Acked)

@@ -13,17 +13,18 @@ import (
 
 // file is a result as it is written: figures for people and scripts, and the counts for merging.
 type file struct {
-	Figures      Figures   `json:"figures"`
-	BySlice      []Figures `json:"by_slice"`
-	Timelines    Spread    `json:"timelines"`
-	Finality     Spread    `json:"finality"`
-	RightVerdict Spread    `json:"right_verdict"`
-	Result       *Result   `json:"result"`
+	Figures      Figures      `json:"figures"`
+	BySlice      []Figures    `json:"by_slice"`
+	Timelines    Spread       `json:"timelines"`
+	Finality     Spread       `json:"finality"`
+	RightVerdict Spread       `json:"right_verdict"`
+	Storm        StormFigures `json:"storm,omitzero"`
+	Result       *Result      `json:"result"`
 }
 
 // WriteFile writes the result as JSON.
 func (r *Result) WriteFile(path string) error {
-	f := file{Figures: r.Figures(), Timelines: r.Timelines.Spread(), Finality: r.Finality.Spread(), RightVerdict: r.RightVerdict.Spread(), Result: r}
+	f := file{Figures: r.Figures(), Timelines: r.Timelines.Spread(), Finality: r.Finality.Spread(), RightVerdict: r.RightVerdict.Spread(), Storm: r.Storm.Figures(), Result: r}
 	for one := range slices.Chunk(r.Slices, 1) {
 		f.BySlice = append(f.BySlice, r.figures(one))
 	}
@@ -32,6 +33,20 @@ func (r *Result) WriteFile(path string) error {
 		return err
 	}
 	return os.WriteFile(path, append(text, '\n'), 0o644)
+}
+
+// ReadBaseline reads the result of a run that had the same storm as a load, but no tickets.
+func ReadBaseline(path string, of *plan.Load) (*Result, error) {
+	baseline, err := ReadFiles([]string{path})
+	if err != nil {
+		return nil, err
+	}
+	wanted := *of
+	wanted.TicketsPerMinute, wanted.Start, wanted.CheckReports = 0, baseline.Load.Start, baseline.Load.CheckReports
+	if !of.Storm || baseline.Load != wanted {
+		return nil, fmt.Errorf("%s is no baseline for this run: that takes a storm with the same flags, but --tickets 0", path)
+	}
+	return baseline, nil
 }
 
 // ReadFiles merges the results in some files, which must be of different parts of one run.

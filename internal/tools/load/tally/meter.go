@@ -22,10 +22,10 @@ const (
 // Reading is a process's metrics by name, summed over their labels. It is nil if the process gave none.
 type Reading map[string]float64
 
-// Add adds a counter or gauge.
+// Add adds a counter or a gauge, or the sum of a histogram.
 func (r Reading) Add(family *dto.MetricFamily) {
 	for _, m := range family.GetMetric() {
-		r[family.GetName()] += m.GetCounter().GetValue() + m.GetGauge().GetValue()
+		r[family.GetName()] += m.GetCounter().GetValue() + m.GetGauge().GetValue() + m.GetHistogram().GetSampleSum()
 	}
 }
 

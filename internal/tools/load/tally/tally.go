@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/freezeframe/internal/tools/load/plan"
@@ -40,6 +41,9 @@ type Result struct {
 	Checks       Checks   `json:"checks"`
 	Disk         Disk     `json:"disk"`
 	Chores       []Chore  `json:"chores,omitzero"`
+	Storm        Storm    `json:"storm,omitzero"`
+	// Nodes has what each node of the benchmark's own cluster did in the measured time.
+	Nodes []NodeTime `json:"nodes,omitzero"`
 	// Premature counts the refused tickets whose person was unknown because their registration had not been acknowledged yet.
 	Premature int64 `json:"premature,omitzero"`
 	// Refusals counts the tickets that got no verdict, Shortfalls those that were wrong or inconclusive, and Complaints all else that went wrong.
@@ -63,6 +67,8 @@ type Ramp struct {
 type Reports struct {
 	Offered int64 `json:"offered"`
 	Acked   int64 `json:"acked"`
+	// Refusals counts the times that a session's reports were refused, however many it had sent.
+	Refusals int64 `json:"refusals,omitzero"`
 }
 
 // Slice is one stretch of the measured time. A report is offered in the slice in which it is due,
@@ -115,6 +121,35 @@ func (o Outcome) Miss() bool { return o != Right && o != Undecided && o != Lesse
 
 // Outcomes counts tickets.
 type Outcomes map[Outcome]int64
+
+// Add counts some more tickets with an outcome.
+func (o *Outcomes) Add(outcome Outcome, tickets int64) {
+	if *o == nil {
+		*o = Outcomes{}
+	}
+	(*o)[outcome] += tickets
+}
+
+func (o *Outcomes) merge(other Outcomes) {
+	for outcome, tickets := range other {
+		o.Add(outcome, tickets)
+	}
+}
+
+func (o Outcomes) total() (tickets int64) {
+	for _, n := range o {
+		tickets += n
+	}
+	return tickets
+}
+
+func (o Outcomes) String() string {
+	var each []string
+	for _, outcome := range []Outcome{Right, Undecided, Lesser, Ungraded, Unproven, Wrong, Differs, Refused, Failed} {
+		each = append(each, fmt.Sprintf("%d %s", o[outcome], outcome))
+	}
+	return strings.Join(each, ", ")
+}
 
 // Checks counts what was verified after the run.
 type Checks struct {
@@ -217,14 +252,14 @@ func (r *Result) Merge(o *Result) error {
 	r.Dials += o.Dials
 	r.Premature += o.Premature
 	r.Chores = append(r.Chores, o.Chores...)
+	r.Nodes = append(r.Nodes, o.Nodes...)
+	r.Storm.merge(&o.Storm)
 	r.Lag.Merge(o.Lag)
 	r.Registration.Merge(o.Registration)
 	r.Timelines.Merge(o.Timelines)
 	r.Finality.Merge(o.Finality)
 	r.RightVerdict.Merge(o.RightVerdict)
-	for outcome, n := range o.Outcomes {
-		r.Outcomes[outcome] += n
-	}
+	r.Outcomes.merge(o.Outcomes)
 	c, d := &r.Checks, o.Checks
 	*c = Checks{c.Digests + d.Digests, c.Final + d.Final, c.Keynote + d.Keynote, c.Different + d.Different, c.Exported + d.Exported, c.Faulty + d.Faulty, c.Covered + d.Covered, c.Undone + d.Undone}
 	r.Disk = Disk{r.Disk.History + o.Disk.History, r.Disk.Sealed + o.Disk.Sealed, r.Disk.Log + o.Disk.Log}
@@ -237,7 +272,9 @@ func (r *Result) Merge(o *Result) error {
 	return nil
 }
 
-func (r *Reports) merge(o Reports) { r.Offered, r.Acked = r.Offered+o.Offered, r.Acked+o.Acked }
+func (r *Reports) merge(o Reports) {
+	*r = Reports{r.Offered + o.Offered, r.Acked + o.Acked, r.Refusals + o.Refusals}
+}
 
 func (u *Usage) merge(o Usage) {
 	*u = Usage{u.CPUSeconds + o.CPUSeconds, u.Memory + o.Memory, u.Unread + o.Unread}

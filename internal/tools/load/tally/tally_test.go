@@ -84,7 +84,7 @@ func TestLossAndWrongCountsFailARun(t *testing.T) {
 		"counted twice":  func(r *Result) { r.Checks.Covered++ },
 	} {
 		r := New(load)
-		r.Parts, r.Keynote, r.Checks.Covered = []int{0, 1}, Reports{50, 50}, 50
+		r.Parts, r.Keynote, r.Checks.Covered = []int{0, 1}, Reports{Offered: 50, Acked: 50}, 50
 		spoil(r)
 		if (r.Err() == nil) != (name == "") {
 			t.Errorf("%q: %v", name, r.Err())
@@ -148,7 +148,7 @@ func wantPrinted(t *testing.T, want string, parts ...*Result) {
 		t.Fatal(err)
 	}
 	var text strings.Builder
-	if err := sum.Print(&text); err != nil || !strings.Contains(text.String(), want) {
+	if err := sum.Print(&text, nil); err != nil || !strings.Contains(text.String(), want) {
 		t.Errorf("error %v, and no %q in:\n%s", err, want, &text)
 	}
 }

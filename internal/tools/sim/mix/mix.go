@@ -1,6 +1,7 @@
 // Package mix is the standard load: heavy-tailed rooms and a keynote, with churn,
 // stragglers, retries and a shared fault now and then. The wide mix adds shared
 // relays, galleries and reused room ids. The mix of calls has only rooms of two or three.
+// In a real storm the keynote's viewers all differ, and its tickets follow their freezes.
 //
 // The load is a row of seats. A seat holds one session after another, and each is a
 // pure function of the Config, so processes can share the seats without talking.
@@ -9,6 +10,7 @@ package mix
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"sort"
@@ -41,6 +43,8 @@ type Config struct {
 	KeynoteRelays int
 	// KeynoteWaits has its faults begin only once all those have joined, so that each can reach the whole room.
 	KeynoteWaits bool
+	// Storm, if set, makes the keynote that of a real storm, whose faults and tickets come in this time. Its room has filled by then.
+	Storm world.Span
 	// Prefix goes before every room's id, to keep runs on one cluster apart.
 	Prefix string
 	// Wide makes it the wide mix, and Relays, if set, is how many relays its rooms share.
@@ -86,6 +90,8 @@ func New(c Config) (*Mix, error) {
 		return nil, errors.New("a mix needs at least 2 sessions, and its keynote none, or from 2 to all of them")
 	case c.Start <= 0 || c.Length < shortestOpen:
 		return nil, errors.New("a mix needs a start time and a length of at least 5s")
+	case c.Storm != (world.Span{}) && (c.Keynote < SmallestStorm || c.Wide):
+		return nil, fmt.Errorf("a storm needs a keynote of at least %d, and cannot be in the wide mix", SmallestStorm)
 	case c.Relays < 0 || c.Relays == 1:
 		return nil, errors.New("rooms share at least 2 relays")
 	case c.Ramp < 0 || c.Ramp > c.Length-shortestOpen || c.KeynoteJoin < 0 || c.KeynoteStart < 0,

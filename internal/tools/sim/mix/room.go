@@ -43,6 +43,8 @@ type Room struct {
 	current int64
 	// kind names the room in the tags of its tickets.
 	kind string
+	// storm is set for the keynote of a real storm, and then decides who sits in its viewers' seats.
+	storm *storm
 }
 
 func (m *Mix) build(index int) *Room {
@@ -60,6 +62,10 @@ func (m *Mix) build(index int) *Room {
 	}
 	if size >= memoSeats {
 		r.Memo = new(world.Memo)
+	}
+	if keynote && m.config.Storm != (world.Span{}) {
+		r.brewStorm(d, m.config.Storm)
+		return r
 	}
 	region := d.Int(0, 500)
 	relays := min(size, d.Int(1, 2)+min(size/8, 2)+size/seatsPerRelay)
@@ -164,6 +170,8 @@ func (r *Room) Person(seat, nth int) *world.Person {
 		return nil
 	case seat < r.stage:
 		return r.Stage[nth*r.stage+seat]
+	case r.storm != nil:
+		return r.storm.nthIn(seat, nth)
 	}
 	length, origin := r.turnover(seat)
 	d := r.key.Named("stay").With(int64(seat + nth*r.Size)).Roll()
@@ -181,10 +189,13 @@ func (r *Room) Person(seat, nth int) *world.Person {
 
 // maybeStraggle puts a few people on a bad line, which spoils what they receive and holds their reports up.
 func (r *Room) maybeStraggle(d *dice.Dice, p *world.Person) {
-	p.Straggles = d.Chance(stragglerPermille)
-	if !p.Straggles {
-		return
+	if d.Chance(stragglerPermille) {
+		r.straggle(d, p)
 	}
+}
+
+func (r *Room) straggle(d *dice.Dice, p *world.Person) {
+	p.Straggles = true
 	effect, who := dice.Pick(d, world.Loss, world.Loss, world.Cap, world.Blackout), []*world.Person{p}
 	for t := p.JoinedAt + d.Between(2000, 25_000); t < p.Leaves; t += d.Between(10_000, 30_000) {
 		f := world.AnyFault(d, world.Downlink, effect, world.Span{From: t, To: t + d.Between(4000, 25_000)})
@@ -197,6 +208,9 @@ func (r *Room) maybeStraggle(d *dice.Dice, p *world.Person) {
 func (r *Room) At(seat int, t int64) *world.Person {
 	if seat < r.stage && r.meeting == 0 {
 		return r.Stage[seat]
+	}
+	if r.storm != nil {
+		return r.storm.visitAt(seat, t).at(t)
 	}
 	length, origin := r.turnover(seat)
 	return r.Person(seat, int(max(0, t-origin)/length))

@@ -22,22 +22,32 @@ type Ticket struct {
 	truth.Ticket
 	// Person is the session asked about.
 	Person *world.Person
-	room   *Room
+	// sessions are all of the participant's, who has several after reloading the page.
+	sessions []*world.Person
+	room     *Room
 }
 
 // In returns the room that the ticket is about.
 func (t Ticket) In() *Room { return t.room }
 
+// Span returns the time that the ticket is about.
+func (t Ticket) Span() world.Span { return world.Span{From: t.From, To: t.To} }
+
 // Truth works out the answer, in about a ms. Clear is false for a borderline case, which should not be graded.
 func (t Ticket) Truth() (answer truth.Truth, clear bool) {
-	answer, clear = truth.Of(&t.room.Room, []*world.Person{t.Person}, world.Span{From: t.From, To: t.To})
+	answer, clear = truth.Of(&t.room.Room, t.sessions, t.Span())
 	answer.Tag = t.room.kind + "/" + answer.Side
 	return answer, clear
 }
 
 // Guilty lists all who cost the person anything in or near the span.
 func (t Ticket) Guilty() []truth.Blame {
-	return truth.Guilty(&t.room.Room, []*world.Person{t.Person}, world.Span{From: t.From, To: t.To})
+	return truth.Guilty(&t.room.Room, t.sessions, t.Span())
+}
+
+// Contenders lists the blames for all episodes that may be called the person's worst in the span.
+func (t Ticket) Contenders() []truth.Blame {
+	return truth.Contenders(&t.room.Room, t.sessions, t.Span())
 }
 
 // Ticket returns the nth ticket on a span inside within, in a room that is open then. There must be one.
@@ -99,5 +109,5 @@ func (r *Room) suffers(p *world.Person, span world.Span) bool {
 
 // Ticket returns the ticket on any of the room's sessions and any span.
 func (r *Room) Ticket(p *world.Person, span world.Span) Ticket {
-	return Ticket{truth.Ticket{Room: r.ID, Participant: p.Participant, From: span.From, To: span.To}, p, r}
+	return Ticket{truth.Ticket{Room: r.ID, Participant: p.Participant, From: span.From, To: span.To}, p, []*world.Person{p}, r}
 }

@@ -96,12 +96,7 @@ func (room setting) open(d *dice.Dice) *script {
 }
 
 // browsers are what real ones lack, the commonest most often.
-var browsers = []world.Fields{
-	0, 0, 0, 0, 0, 0, 0,
-	world.Limited,
-	world.FreezeCounters | world.Limited | world.FramesReceived,
-	world.FreezeCounters | world.SilentConcealment,
-}
+var browsers = append([]world.Fields{0, 0, 0, 0, 0, 0, 0}, world.CommonlyLacked...)
 
 func (s *script) join(participant, name, relay string, at int64) *world.Person {
 	session := report.Session{ID: "s-" + strconv.Itoa(len(s.People)+1), Participant: participant, Name: name, Role: report.Viewer, JoinedAt: at}

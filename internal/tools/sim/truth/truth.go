@@ -80,16 +80,8 @@ const (
 // Clear is false for a borderline case, whose verdict should not be graded.
 func Of(room *world.Room, sessions []*world.Person, span world.Span) (t Truth, clear bool) {
 	t = Truth{Room: room.ID, Participant: sessions[0].Participant, Blame: Blame{Side: None}, Decidable: true}
-	var episodes []episode
-	clear = false
-	for _, p := range sessions {
-		clear = clear || p.Stay().Intersect(span).Length() >= 2*margin
-		for _, f := range faultsNear(room, p, span.Widen(margin, margin)) {
-			if e := weigh(room, f, p, span); e.noticeable {
-				episodes = append(episodes, e)
-			}
-		}
-	}
+	episodes := noticed(room, sessions, span)
+	clear = slices.ContainsFunc(sessions, func(p *world.Person) bool { return p.Stay().Intersect(span).Length() >= 2*margin })
 	blind := slices.ContainsFunc(sessions, func(p *world.Person) bool { return p.Lacks&world.AllCounters != 0 })
 	if len(episodes) == 0 {
 		if blind || slices.ContainsFunc(sessions, func(p *world.Person) bool { return p.Lies == world.CountsNoPackets }) {

@@ -1,0 +1,51 @@
+package tally
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestRightAtOnceCountsOnlyQuickRightAnswersOfOnlineTickets(t *testing.T) {
+	var s Storm
+	for _, outcome := range []Outcome{Right, Right, Right, Right, Right, Undecided, Unproven, Refused, Wrong, Ungraded} {
+		s.AddOnline(outcome, time.Second, false)
+	}
+	s.AddOnline(Right, 3*time.Second, false)
+	s.LeftOut.Add(Right, 11)
+	if f := s.Figures(); f.RightAtOncePercent != 50 || f.WrongPercent != 10 || f.LeftOutPercent != 50 {
+		t.Errorf("%+v", f)
+	}
+}
+
+func TestATicketCostsWhatTheServersUsedOverTheBaseline(t *testing.T) {
+	run := func(tickets int, cpuSeconds float64) *Result {
+		r := New(load)
+		r.Load.Storm, r.Load.Keynote, r.Load.Parts, r.Load.TicketsPerMinute, r.Parts = true, 100, 1, 6*tickets, []int{0}
+		r.Slices[0].Nodes.CPUSeconds, r.Slices[1].Edges.CPUSeconds = cpuSeconds-1, 1
+		for range tickets {
+			r.Storm.AddOnline(Right, 0, false)
+			r.Storm.Calls.Add(0)
+			r.Storm.Calls.Add(0)
+		}
+		return r
+	}
+	storm, err := ReadFiles([]string{write(t, run(100, 5))})
+	if err != nil {
+		t.Fatal(err)
+	}
+	baseline, err := ReadBaseline(write(t, run(0, 3)), &storm.Load)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := storm.ticketCost(baseline); !strings.HasPrefix(got, "20.0 ms, or 10.0 ms a call") {
+		t.Error(got)
+	}
+	otherSeed := run(0, 3)
+	otherSeed.Load.Seed++
+	for name, unfit := range map[string]*Result{"with tickets": run(1, 3), "of another seed": otherSeed} {
+		if _, err := ReadBaseline(write(t, unfit), &storm.Load); err == nil {
+			t.Errorf("a run %s is taken for a baseline", name)
+		}
+	}
+}

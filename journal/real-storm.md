@@ -1,0 +1,57 @@
+# A benchmark that plays the real storm
+
+## The problem
+
+On the standard mix, release 4.0.0 answered tickets with a p99 under 30 ms. A throwaway driver with livelier viewers then got 56% of the
+tickets of the same room right at once, and 43% of its calls refused. The standard mix flatters the design in four ways:
+
+- Its healthy viewers write nearly the same report, so a raster has a handful of stories and a probe judges each once.
+- Every client has time exchanges, so no report ever waits.
+- Its room is young, and its tickets are on random people and spans, of which most had no episode.
+- Each ticket is one call. Real callers poll, and retry what is refused.
+
+`bench --storm` has all of these. [Its README](../internal/tools/load/README.md#a-real-storm) gives the method, and this entry the reasons.
+The standard mix's bytes are unchanged, which its hash test shows.
+
+## Viewers
+
+Each viewer is a function of the seed and their seat, as in the standard mix, so any process can make any share of them, and the checks can make them all again.
+No new physics was written. Loss is a `Fault` of up to 3% that lasts for the whole stay, and a lower layer is a `Spell`.
+
+That choice has a price. A track with any fault or spell is played in ticks of 20 ms, and cannot use the memo that the standard keynote's viewers share.
+A report costs the simulator 6 to 8 µs on average. Live that is half a core for 60,000. A closed form for mild loss would be cheaper, but would be a second physics
+that nothing was fitted to, so it was not built.
+
+## Ageing the room
+
+| option | outcome |
+| --- | --- |
+| wait ten minutes | a comparison of three runs on two builds, with and without tickets, would take three hours |
+| the existing `--backfill`, where each viewer sends their whole past as they connect | not tried, for two reasons that the code shows. Each block would hold all ten minutes of a few sessions, so every question would open every block. And registrations spread over a ramp of over 10 s are late, so no verdict would turn final and consoles would stop polling |
+| register the whole past at the start, and play it in order of time at 11 times the speed | chosen. Nothing is late, since a session's allowance runs from its registration. That bounds the ramp, at 100 s |
+
+What stays untrue is the number of blocks: the past is sealed two or three times, where a live one would be sealed twenty times. A ticket on the whole stay opens fewer, larger blocks.
+
+While the past is played, a session sends once a second all that has come due. A worker is one thread, so it takes 5,000 seats in place of 17,000.
+
+## What counts as right
+
+The standard mix leaves a ticket ungraded if two episodes in its span are of like size. Here that would leave out 50 to 67% of the tickets (four seeds, every 25th ticket), since a span of
+minutes holds two or three incidents. Leaving them out would also hide their refusals and `inconclusive` answers. So they are graded, and the culprit of any episode that the worst does not
+dwarf is right. A flapping link's faults count together for that. Anybody else is wrong, also the culprit of a lesser episode.
+
+The list of all who cost the person anything, which the standard mix uses for stragglers, would have been too kind: a third of the viewers lose a few packets all the time, so `viewer` would always have been right for them.
+
+Whether a ticket is left out comes from the simulator alone: from when the person's link, or the faulty sender's, lets the reports on the span go. Had it come from the
+verdict's `waiting`, a cluster that fell behind would have improved its own score. Over ten seeds, 6 to 10% of the tickets were left out for their own link and 0 to 39% for a sender's, 29% in all on average.
+The spread is wide because there are only two faults of senders in a storm. Compare builds on the same seeds.
+
+## Callers
+
+A console polls every 2 s, and a silent reload keeps a verdict provisional for over two minutes, so one console ticket is some 60 calls. The share of consoles therefore sets the cost of a ticket more than
+any other assumption. It is 2 to 4%, chosen so that a ticket is two to three calls, as it was in the throwaway driver. The cost of a call is printed too, for any other share.
+
+## CPU a ticket
+
+It is the difference from a run of the same seed with no tickets, and not a share of a profile. So it includes what tickets cause elsewhere: windows that are kept up, woken clients, and the collector.
+The two runs begin at different times, and the physics draws its luck from the time, so they have the same people and faults but not the same packets.
