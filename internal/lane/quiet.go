@@ -15,6 +15,8 @@ type quiet struct {
 	holds, debts sync.Once
 	// lastLeft is the latest left_at of a session that is not settled, and frontier the least of those with none.
 	lastLeft, frontier int64
+	// lastFrontier is the latest of a session that is not settled, which may be yet to join.
+	lastFrontier int64
 	// From closed on, only the sessions in open can owe anything.
 	closed int64
 	open   []uint32
@@ -29,6 +31,9 @@ func (l *Lane) quietLimit(logTime watermark.LogTime) (limit int64, ok bool) {
 	q.holds.Do(func() {
 		q.frontier = ledger.Settled
 		for seat, frontier := range l.frontiers {
+			if frontier != ledger.Settled {
+				q.lastFrontier = max(q.lastFrontier, frontier)
+			}
 			if left := l.roster.Stay(l.slotAt(seat)).LeftAt; left == 0 {
 				q.frontier = min(q.frontier, frontier)
 			} else if frontier != ledger.Settled {
@@ -36,7 +41,7 @@ func (l *Lane) quietLimit(logTime watermark.LogTime) (limit int64, ok bool) {
 			}
 		}
 	})
-	return watermark.Hold{Frontier: q.frontier}.Limit(logTime), q.lastLeft <= logTime.Overdue
+	return watermark.Hold{Frontier: q.frontier}.Limit(logTime), q.lastLeft <= logTime.Overdue && q.lastFrontier <= logTime.Slowest()
 }
 
 // mayOweFrom lists the sessions of a dormant lane that may owe reports that end in a span.

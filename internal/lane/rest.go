@@ -19,6 +19,8 @@ func (l *Lane) RestingFrontier(logTime watermark.LogTime) (least int64, rests bo
 	for seat := range l.frontiers {
 		switch hold := l.holdAt(seat); {
 		case hold.Frontier == ledger.Settled:
+		case hold.JoinsAfter(logTime.Slowest(), logTime):
+			return 0, false
 		case hold.LeftAt == 0:
 			least = min(least, hold.Frontier)
 		case hold.LeftAt > logTime.Overdue:

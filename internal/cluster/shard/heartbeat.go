@@ -1,9 +1,13 @@
 package shard
 
 import (
+	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane/watermark"
 )
+
+// newcomersAwaitedFrom is the cluster version from which a session that has not been heard is awaited while any gateway is missing.
+const newcomersAwaitedFrom = placement.VersionOfRelease5
 
 func (s *Shard) await(c *command.Await) (command.Result, error) {
 	s.counters.Timekeeper.Await(c.Joining, c.For)

@@ -29,7 +29,8 @@ type Finding uint8
 
 // The findings.
 const (
-	Refuses Finding = iota
+	untried Finding = iota
+	Refuses
 	// Hangs is neither an answer nor a refusal in time.
 	Hangs
 	// CutOff is the gateway's own answer that it has lost most nodes, and Answers is any other.
@@ -52,11 +53,13 @@ func (p *port) knockIsDue(now time.Time) bool {
 	return p.found == Answers || now.Sub(p.knocked) >= knockEvery
 }
 
-// hang is what a node passes on about a port that hangs, or whose gateway is cut off.
+// hang is what a node passes on about a port that hangs or refuses, or whose gateway is cut off.
 type hang struct {
 	URL string `cbor:"1,keyasint"`
 	// Age is how many ms ago the gateway was missed.
 	Age int64 `cbor:"2,keyasint"`
+	// Refuses says that the port is closed, as it is after a goodbye too.
+	Refuses bool `cbor:"3,keyasint,omitempty"`
 }
 
 // notePort runs under the watch's lock, as do hangs, suspect and dropRecalled.
@@ -68,12 +71,12 @@ func (w *Watch) notePort(s *signal, now time.Time) {
 	w.ports[s.Gateway] = &port{url: s.URL, heard: now}
 }
 
-// hangs returns the gateways that hang or are cut off, by their names.
+// hangs returns the gateways that hang, are dead or are cut off, by their names.
 func (w *Watch) hangs(now time.Time) map[string]hang {
 	found := map[string]hang{}
 	for name, p := range w.ports {
-		if p.found == Hangs || p.found == CutOff {
-			found[name] = hang{p.url, ageOf(p.missed, now)}
+		if p.found != untried && p.found != Answers {
+			found[name] = hang{p.url, ageOf(p.missed, now), p.found == Refuses}
 		}
 	}
 	return found
@@ -83,6 +86,9 @@ func (w *Watch) hangs(now time.Time) map[string]hang {
 func (w *Watch) suspect(hangs map[string]hang, at time.Time) {
 	for name, h := range hangs {
 		missed := at.Add(-time.Duration(h.Age) * time.Millisecond)
+		if h.Refuses && missed.After(w.started) {
+			continue // This node has missed that gateway itself, or has heard a goodbye that the other has not.
+		}
 		if p := w.ports[name]; p == nil || p.missed.IsZero() && p.heard.Before(missed) {
 			w.ports[name] = &port{url: h.URL, missed: missed}
 		}
@@ -154,5 +160,7 @@ func (w *Watch) Doubts() watermark.Doubts {
 	for _, p := range w.ports {
 		found[p.found]++
 	}
-	return watermark.Doubts{Hushed: w.hushed() && w.gatewayServes(), Hung: min(found[Hangs], watermark.MostHung), CutOff: found[CutOff] > 0}
+	return watermark.Doubts{
+		Hushed: w.hushed() && w.gatewayServes(), Hung: min(found[Hangs], watermark.MostHung), CutOff: found[CutOff] > 0, Dead: found[Refuses] > 0,
+	}
 }

@@ -56,7 +56,7 @@ func TestEveryNodeLearnsHowManyGatewaysHang(t *testing.T) {
 			c.freeze("b")
 			c.wantDoubts(watermark.Doubts{Hung: 2}, notice, "with two frozen")
 			c.frozen.Delete("a")
-			c.wantDoubts(watermark.Doubts{Hung: 1}, 5*time.Second, "after one was killed")
+			c.wantDoubts(watermark.Doubts{Hung: 1, Dead: true}, 5*time.Second, "after one was killed")
 		})
 	}
 }
@@ -69,7 +69,7 @@ func TestAGatewayThatDiesLeavesOrStaysAwayIsNotHung(t *testing.T) {
 		c.kill("a")
 		c.freeze("b") // as its address vanishes with it
 		wayin.Beacon{Gateway: "b", Caller: c, Nodes: func() []string { return c.nodes }}.Leave(c.Context())
-		c.wantDoubts(watermark.Doubts{}, 10*time.Second, "after a death and a goodbye")
+		c.wantDoubts(watermark.Doubts{Dead: true}, 10*time.Second, "after a death and a goodbye")
 		c.startEdge("a", busy)
 		time.Sleep(2 * time.Second)
 		c.freeze("a")
@@ -157,6 +157,23 @@ func TestANodeThatStartsDuringACutLearnsOfIt(t *testing.T) {
 			time.Sleep(4 * time.Second)
 			c.start("node0", idle, wayin.NewWatch(filepath.Join(c.dir, disk)))
 			c.wantDoubts(watermark.Doubts{CutOff: true}, 3*time.Second, "after a start on the disk "+disk)
+		})
+	}
+}
+
+func TestANodeThatStartsAfterAGatewaysDeathLearnsOfIt(t *testing.T) {
+	for _, disk := range []string{"node0", "empty"} {
+		inCluster(t, 3, func(c *cluster) {
+			c.startEdge("a", busy)
+			time.Sleep(10 * time.Second)
+			c.kill("a")
+			c.wantDoubts(watermark.Doubts{Dead: true}, 4*time.Second, "after the death")
+			c.kill("node0")
+			time.Sleep(4 * time.Second)
+			c.start("node0", idle, wayin.NewWatch(filepath.Join(c.dir, disk)))
+			c.wantDoubts(watermark.Doubts{Dead: true}, 3*time.Second, "after a start on the disk "+disk)
+			c.startEdge("a", busy)
+			c.wantDoubts(watermark.Doubts{}, 3*time.Second, "once the gateway is back")
 		})
 	}
 }

@@ -58,7 +58,7 @@ type answer struct {
 	Ages map[event]int64 `cbor:"1,keyasint,omitempty"`
 	// Others is nil unless it was asked for, and the node has run for long enough to know.
 	Others *[]Other `cbor:"2,keyasint,omitempty"`
-	// Hangs has the gateways that the node finds hung or cut off, by their names.
+	// Hangs has the gateways that the node finds hung, dead or cut off, by their names.
 	Hangs map[string]hang `cbor:"3,keyasint,omitempty"`
 	// Uptime is for how many ms the node has run.
 	Uptime int64 `cbor:"4,keyasint,omitempty"`

@@ -10,7 +10,8 @@ import (
 // A session that owes a report may have moved to any relay, so the relays' watermark is the least of what all the
 // shard's lanes allow. The lanes that have changed lately are asked. Every crash leaves a lane that owes reports for
 // a day, and those cannot all stay in memory. But once a lane has been idle for the allowance, its sessions all go
-// by the shard's own clock, and a few spans say all that it will ever answer.
+// by the shard's own clock, and a few spans say all that it will ever answer. The exception is a session that is yet
+// to join, which goes by the clock of the unplaced. While there is one, all the spans go by that clock, which is no faster.
 
 // mostIdle bounds the idle lanes with a silent session that are told apart. Beyond it, the end of one no longer releases the relays.
 const mostIdle = 4096
@@ -31,6 +32,8 @@ type Debtors struct {
 	Lanes []debtor `cbor:",omitempty"`
 	// SilentUntil stands for the lanes that were too many: some session is silent until then.
 	SilentUntil int64 `cbor:",omitempty"`
+	// LastJoin is the latest time at which a session of an idle lane was yet to join.
+	LastJoin int64 `cbor:",omitempty"`
 	// Reached is the furthest that the timely limit has been.
 	Reached int64 `cbor:",omitempty"`
 
@@ -49,7 +52,7 @@ type debtor struct {
 
 // Clone returns a copy for storage.
 func (d *Debtors) Clone() Debtors {
-	return Debtors{Lanes: slices.Clone(d.Lanes), SilentUntil: d.SilentUntil, Reached: d.Reached}
+	return Debtors{Lanes: slices.Clone(d.Lanes), SilentUntil: d.SilentUntil, LastJoin: d.LastJoin, Reached: d.Reached}
 }
 
 func (d *Debtors) place(lane uint64) (at int, listed bool) {
@@ -107,13 +110,14 @@ func (d *Debtors) Limits(logTime LogTime, lanes Lanes) (Limits, error) {
 		}
 		limits.Timely = min(limits.Timely, limit)
 	}
-	if d.SilentUntil > logTime.Overdue {
-		hold(logTime.Overdue)
+	overdue := d.overdue(logTime)
+	if d.SilentUntil > overdue {
+		hold(overdue)
 	}
 	for i := range d.Lanes {
 		switch l := &d.Lanes[i]; {
 		case l.Owing != nil:
-			hold(max(l.Owing[0].From, logTime.Overdue))
+			hold(max(l.Owing[0].From, overdue))
 		case l.least < limits.Timely:
 			err := lanes(l.Lane, func(lane Lane) {
 				l.least = lane.Limit(logTime)
@@ -128,9 +132,27 @@ func (d *Debtors) Limits(logTime LogTime, lanes Lanes) (Limits, error) {
 	return limits, nil
 }
 
+// overdue returns the overdue time of the clock that the idle lanes go by.
+func (d *Debtors) overdue(logTime LogTime) int64 {
+	if newcomers := logTime.OverdueAt(unplaced); d.LastJoin > newcomers {
+		return min(newcomers, logTime.Overdue)
+	}
+	return logTime.Overdue
+}
+
+// sumUp takes the spans of a lane that has become idle.
+func (d *Debtors) sumUp(l *debtor, owing []clock.Span, logTime LogTime) {
+	for _, span := range owing {
+		if logTime.newcomersFrom != 0 && span.From > l.Changed {
+			d.LastJoin = max(d.LastJoin, span.From)
+		}
+	}
+	l.Owing = merged(owing, d.overdue(logTime))
+}
+
 // noteIdle takes the spans of the lanes that have become idle, and forgets the lanes that owe nothing more.
 func (d *Debtors) noteIdle(logTime LogTime, lanes Lanes) error {
-	silent := func(l *debtor) bool { return l.Owing != nil && l.Owing[0].From <= logTime.Overdue }
+	silent := func(l *debtor) bool { return l.Owing != nil && l.Owing[0].From <= d.overdue(logTime) }
 	count := 0
 	for i := len(d.Lanes) - 1; i >= 0; i-- {
 		l := &d.Lanes[i]
@@ -138,11 +160,11 @@ func (d *Debtors) noteIdle(logTime LogTime, lanes Lanes) error {
 			if l.Changed >= logTime.Slowest() {
 				continue
 			}
-			if err := lanes(l.Lane, func(lane Lane) { l.Owing = merged(lane.Owing(), logTime.Overdue) }); err != nil {
+			if err := lanes(l.Lane, func(lane Lane) { d.sumUp(l, lane.Owing(), logTime) }); err != nil {
 				return err
 			}
 		}
-		for len(l.Owing) > 0 && l.Owing[0].To <= logTime.Overdue {
+		for len(l.Owing) > 0 && l.Owing[0].To <= d.overdue(logTime) {
 			l.Owing = l.Owing[1:]
 		}
 		if len(l.Owing) == 0 || l.Changed < logTime.Expired-TokenLife {

@@ -7,7 +7,7 @@
 //   - Every copy of a shard computes the same one.
 //   - It never goes back.
 //   - A session gets its whole lateness allowance, in time during which we could have taken its reports.
-//   - Every wait ends, and a gateway's failure delays only the rooms that had a session there.
+//   - Every wait ends, and a gateway's failure delays only the rooms that may have a session there.
 //
 // # What a watermark waits for
 //
@@ -36,7 +36,7 @@
 // margin in which to try another gateway (margin.go).
 //
 // The leader also tells its shard of signs that prove nothing (doubts.go). Streams that have all fallen silent stop the
-// clocks. Gateways that hang widen the margin. A gateway that has lost the nodes stops the clock of the sessions that no
+// clocks. Gateways that hang widen the margin. Any gateway that is missing stops the clock of the sessions that no
 // gateway has spoken for yet (unplaced.go). All three count against the Lapse.
 //
 // # Why the promises hold

@@ -11,6 +11,8 @@ type Doubts struct {
 	Hung int `cbor:"2,keyasint,omitempty"`
 	// CutOff says that some gateway answers clients, but has lost the nodes. See unplaced.go.
 	CutOff bool `cbor:"3,keyasint,omitempty"`
+	// Dead says that some gateway has stopped with no goodbye, and that its port refuses. See unplaced.go.
+	Dead bool `cbor:"4,keyasint,omitempty"`
 }
 
 // standsInDoubt notes why the shard's own clock stands at a tick, and reports whether a hush is the only reason.
@@ -36,3 +38,9 @@ func (k *Timekeeper) lapseOwnClock() {
 
 // Doubts returns those of the last tick.
 func (t LogTime) Doubts() Doubts { return t.doubts }
+
+// Understood returns the part of a leader's doubts that every copy of the shard can read.
+func (t LogTime) Understood(d Doubts) Doubts {
+	d.Dead = d.Dead && t.newcomersFrom != 0
+	return d
+}

@@ -22,13 +22,16 @@ type Hold struct {
 }
 
 // clock returns the gateway by whose clock the session goes, or 0 for the shard's own. That is its gateway until it has been silent there for the allowance,
-// or has stopped trying at one that is overloaded. One that has no gateway yet goes by the clock of the unplaced in the same way.
+// or has stopped trying at one that is overloaded. One that has no gateway yet goes by the clock of the unplaced in the same way,
+// counted from when it joins if that is later.
 func (h Hold) clock(logTime LogTime) Gateway {
-	if h.Gateway == 0 && max(h.Registered, h.Heard) > logTime.OverdueAt(unplaced) {
+	switch {
+	case h.Gateway == 0 && max(h.Registered, h.Heard) > logTime.OverdueAt(unplaced):
 		return unplaced
-	}
-	if h.Heard >= max(logTime.OverdueAt(h.Gateway), logTime.unheard) {
+	case h.Gateway != 0 && h.Heard >= max(logTime.OverdueAt(h.Gateway), logTime.unheard):
 		return h.Gateway
+	case h.JoinsAfter(logTime.OverdueAt(unplaced), logTime):
+		return unplaced
 	}
 	return 0
 }

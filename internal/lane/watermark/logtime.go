@@ -35,6 +35,8 @@ type Tick struct {
 	Margin int64 `cbor:"-"`
 	// Earlier says that the tick is from before cluster version 6. The shard sets that too.
 	Earlier bool `cbor:"-"`
+	// AwaitsNewcomers says that the tick is of cluster version 7 or later. The shard sets that too.
+	AwaitsNewcomers bool `cbor:"-"`
 	// OwnerDown says that sessions with late reports are refused, as another shard is down. The shard sets that too.
 	OwnerDown bool `cbor:"-"`
 }
@@ -55,9 +57,11 @@ type LogTime struct {
 	// unheard is the time before which a session must last have been heard to have stopped trying.
 	unheard int64
 	earlier bool
-	doubts  Doubts
-	delays  *delays
-	stands  *Stands
+	// newcomersFrom is the Timekeeper's NewcomersFrom.
+	newcomersFrom int64
+	doubts        Doubts
+	delays        *delays
+	stands        *Stands
 }
 
 // delays is what waits longer than the shard as a whole. It is nil as a rule.
@@ -116,6 +120,8 @@ type Timekeeper struct {
 	LastGateway Gateway             `cbor:",omitempty"`
 	// Unplaced is the clock of the sessions that no gateway has spoken for, and is nil while it shows the same as the shard's.
 	Unplaced *gatewayClock `cbor:",omitempty"`
+	// NewcomersFrom is the log time from which that clock stands for any missing gateway, or 0 if it does not yet.
+	NewcomersFrom int64 `cbor:",omitempty"`
 	// advice is what OthersServe has said since the last tick.
 	advice *bool
 }
@@ -179,6 +185,9 @@ func (k *Timekeeper) Apply(t Tick) {
 	k.Horizon = max(k.Horizon, k.Outages.Bound(t.Now-Lag))
 	k.endWaitsOfRooms()
 
+	if t.AwaitsNewcomers && k.NewcomersFrom == 0 {
+		k.NewcomersFrom = t.Now
+	}
 	k.noteHung()
 	k.Lateness, k.Margin, k.advice = t.Lateness, max(t.Margin, k.hungMargin()), nil
 	if k.Lapsing == nil && !t.Earlier {
@@ -220,7 +229,7 @@ func (k *Timekeeper) awaitRetries(since clock.Span, t Tick, wasDown bool) {
 func (k *Timekeeper) publish() {
 	t := &k.LogTime
 	t.horizon, t.margin, t.delays, t.stands = k.Horizon, k.marginOf(k.servedSince(t.Overdue)), nil, nil
-	t.earlier, t.doubts = k.replaysEarlier() && t.Now != 0, k.Doubts
+	t.earlier, t.doubts, t.newcomersFrom = k.replaysEarlier() && t.Now != 0, k.Doubts, k.NewcomersFrom
 	if k.Lapsing != nil {
 		t.lapsed = k.Lapsing.Overdue
 	}

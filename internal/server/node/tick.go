@@ -72,8 +72,8 @@ func tick(ctx context.Context, host *membership.Host, wayIn func() bool, doubt f
 			if wanted, behind := settingsFor(replica, m); behind {
 				host.Submit(id, command.Encode(command.KindSettings, &wanted), multiraft.Shared, func([]byte, error) {})
 			}
-			if replica.LogTime().Doubts() != doubts {
-				host.Submit(id, command.Encode(command.KindDoubts, &doubts), multiraft.Shared, func([]byte, error) {})
+			if told := replica.LogTime().Understood(doubts); told != replica.LogTime().Doubts() {
+				host.Submit(id, command.Encode(command.KindDoubts, &told), multiraft.Shared, func([]byte, error) {})
 			}
 			stands := replica.LogTime().Stands()
 			countPauses(serving, stands)
