@@ -60,7 +60,7 @@ That left two differences. A session that owes a report now holds every relay, a
 So a session holds the relay that it last named, or all if it has named none, and its frontier is the furthest that any release gave it. That is a bound from above, taken at every tick, and it is tight for a straggler that stays on its relay.
 It is not tight for a session that changed relay during the tail, which those releases did not wait for as a rule either. Nor is it for an idle room whose last session had been silent for the whole allowance.
 If such a session delivers just after the upgrade, its reports of the time before the stop can be late for their relay. They are saved, and the verdicts that they change say `revised`.
-The first cannot be mended, since the earlier release has served that watermark, and `TestASessionThatMovedUnheardBeforeAnUpgradeHoldsItsNewRelay` shows it. I could not reproduce the second: after silences of 15 to 400 s in the tail, the session still holds its relay.
+The first cannot be mended, since the earlier release has served that watermark, and `TestTheUpgradeHoldsTheRelayOfASessionThatMovedUnheardWhereItFoundIt` shows it. I could not reproduce the second: after silences of 15 to 400 s in the tail, the session still holds its relay.
 
 ## What the tests found
 

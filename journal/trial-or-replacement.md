@@ -29,6 +29,4 @@ Edges and empty nodes choose their cluster by one function, `placement.Sightings
 
 ## Where nothing can be seen
 
-Silence was at first taken for a cluster that had stopped, and an edge whose peers were all a trial's for the trial's own. [Neither is guessed now](bugs/unreachable-rehearsal.md): such a restore refuses the old tokens unless it is given `--as replacement`, and an edge needs `--serve-trial`. Forgetting either loses nothing that was acknowledged, and gives a message that names it.
-
-A backup from before 4.0.0 [names no node to ask](bugs/trial-of-the-upgrade.md), which is still open.
+Silence was at first taken for a cluster that had stopped, and an edge whose peers were all a trial's for the trial's own. [Neither is guessed now](bugs/unreachable-rehearsal.md): such a restore [asks for `--as`](bugs/trial-of-the-upgrade.md#a-restore-that-cannot-tell-now-asks), as does one of a backup from before 4.0.0, and an edge needs `--serve-trial`. Forgetting either loses nothing, and gives a message that names it.

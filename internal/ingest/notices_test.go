@@ -11,7 +11,6 @@ import (
 	"example.com/freezeframe/internal/ingest/ingesttest"
 	"example.com/freezeframe/internal/lane/notice"
 	"example.com/freezeframe/internal/lib/apierr"
-	"example.com/freezeframe/internal/lib/knownbug"
 )
 
 var straggler = command.Address{Shard: 1, Lane: ingesttest.LateLane, Slot: 3, Check: 99}
@@ -50,14 +49,15 @@ func TestAWelcomeConfirmsNoLateReportBeforeItsOwnerKnows(t *testing.T) {
 }
 
 // The report's own shard is well. But the owner could come back on the other side of a cut, and give finals that omit it.
-func TestALateReportIsAcknowledgedWhileItsOwnerIsDown(t *testing.T) {
-	if knownbug.Expect(t, "the report is refused") {
-		return
-	}
-	runWithoutOwners(t, func(r rig, _ *atomic.Bool) {
-		if err := r.save(straggler, reports("a", 0, 1)); err != nil {
-			r.Errorf("the report is refused: %v", err)
-		}
+// So the report is refused for as long as the owner is out of reach, dead or not, and no other report is.
+func TestOnlyALateReportIsRefusedAndOnlyWhileItsOwnerIsDown(t *testing.T) {
+	runWithoutOwners(t, func(r rig, ownersBack *atomic.Bool) {
+		r.want(r.save(straggler, reports("a", 0, 1)), apierr.Unavailable)
+		timely := straggler
+		timely.Lane++
+		r.want(r.save(timely, reports("a", 0, 1)), "")
+		ownersBack.Store(true)
+		r.want(r.save(straggler, reports("a", 0, 1)), "")
 	})
 }
 

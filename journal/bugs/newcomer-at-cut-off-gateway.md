@@ -14,6 +14,24 @@
 
 **Tests.** `TestANewcomerAtAGatewayThatHasLostTheNodesIsNotLate` and the seeded `TestNewcomersThatStayWithCutOffGatewaysAreNotLateOnAnyCopy` in `internal/cluster/shard`, and `TestEveryNodeLearnsThatAGatewayHasLostThem` in `internal/cluster/wayin`.
 
-**Cost.** During such a cut, any room with a session that was just registered and never comes waits up to two minutes longer: `TestACutOffGatewayDelaysNoRoomWithASessionThatNeverComes` is expected to fail. A shard's state has one more clock meanwhile.
+## Dead and hung gateways, and sessions that are registered ahead
 
-**What is left.** The nodes need about 5 s to find the cut. A session that was registered over an allowance before it joins is not covered, as a lane that has been idle for so long is summed up on the shard's own clock: `TestANewcomerThatWasRegisteredLongAheadIsNotLateAtACutOffGateway` is expected to fail. Nor is a gateway that is dead or out of the nodes' reach, which [is a conflict of two promises](../right-before-quick.md#a-newcomer-at-a-gateway-that-has-failed).
+The first fix left two cases, since a session that never comes [leaves the same log](../right-before-quick.md#a-newcomer-at-a-gateway-that-has-failed), and its room was promised no delay. That promise now yields, within the five minutes.
+
+**Any missing gateway stops the clock.** The shard's log shows a silent gateway after 3 s, but only one that has clients of that shard. The nodes' knocks cover the rest, and now also tell of a port that refuses: `TestANewcomerWhoseOnlyGatewayDoesNotAnswerIsNotLate` and `TestANewcomerAtAFailedGatewayThatItsShardNeverHeardIsNotLate`. A node that starts learns of such ports from the others. One that ran does not, or a single node that had missed a goodbye would have them all wait.
+
+**A session stays on that clock until an allowance after it joins**, and no longer after its registration: `TestANewcomerThatWasRegisteredLongAheadIsNotLateAtACutOffGateway`. The hard part was the three sums that stand for idle lanes, which all went by the shard's own clock.
+
+| option | why, or why not |
+| --- | --- |
+| a lane is not idle until its last session has joined | Each meeting that is registered hours ahead would be asked every second |
+| all idle lanes go by the newcomers' clock | Every crashed client would delay the relays while any gateway is missing |
+| the same, but only while some idle lane has a session yet to join | Chosen for the relays. It takes one stored time. A further lane with such a session does not come to rest, as one with a `left_at` ahead already did not |
+
+**The upgrade.** All of this begins with a shard's first tick of cluster version 7, and the second part only for sessions that are registered after it. A lane that came to rest earlier may have served a watermark by the shard's own clock. The leader tells of a dead gateway only from then on, since a copy of 4.0.0 would drop that word and differ later.
+
+On real processes with an allowance of 5 s, an edge was dead for 30 s as three clients joined. With two nodes of this release and one of 4.0.0, all three said that 54 of 75 reports were late. After the roll none was, nor when the clients were registered 20 s ahead, and no watermark went back.
+
+**Cost.** For ten minutes after a gateway fails, or until it is back, a room with a session that never comes is held for 252 s in place of 132, and so are the relays: `TestAMissingGatewayAddsOneLapseToTheWaitForASessionThatNeverComes`. A shard's state has one more clock meanwhile.
+
+**What is left.** A failure takes 3 to 5 s to find. A gateway that said goodbye is not missing, so a client that knows no other is not awaited beyond its allowance.

@@ -14,4 +14,14 @@
 
 **What failed.** At first every session with a slow post was named. With 150 clients at an edge, the names never caught up, and that alone stopped the shard's clock. Only newcomers are named now: `TestSessionsThatPostAtASlowGatewayAreNotNamedForEachPost`.
 
-**What is left.** A gateway cannot name its clients while its entries fail, nor while over 100 are waiting to be named. The shard then waits for everybody as before, since any of them may be there. With links so slow that entries failed, the third edge's room was held for 97 s. `TestGatewaysThatCannotNameWhomTheyRefuseDelayNoRoomOfAThird` is expected to fail, and `TestAClientOfAQuietGatewayKeepsItsAllowanceWhileTheShardIsSlow` asks the opposite of the same log.
+## Gateways that cannot name their clients
+
+A gateway cannot name its clients while its entries fail. The shard then waited for everybody, since any of them may be there: `TestAClientOfAQuietGatewayKeepsItsAllowanceWhileTheShardIsSlow`. With links that slow, the third edge's room was held for 97 s.
+
+That delay is now an accepted one, but only within the five minutes. Writing the test of that bound showed that there was none: through ten minutes of such an overload, the room was held for all ten.
+
+**Fix.** If the shard's ticks are prompt, it has refused no entry and some gateway serves, the wait is a doubt, and lapses. The hand that ends the wait for unnamed sessions runs then too, and bounds the shard's own clock. A session that is named every minute is still awaited without end. `TestGatewaysThatCannotNameWhomTheyRefuseDelayOtherRoomsByOneLapse` has all three, and `TestAShardThatMayBeOverloadedItselfAwaitsEverybody` the other side.
+
+**What I rejected.** To let the clocks run at once, as they do beside gateways that name their clients, would make late whoever has just moved to one of the two.
+
+**What is left.** A gateway with over 100 sessions still to name says the same as one whose entry the shard has refused, and that stops the clocks with no lapse. It names 400 a second on each shard, so that lasts only while more than that are newly kept waiting.

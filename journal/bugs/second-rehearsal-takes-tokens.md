@@ -8,6 +8,6 @@
 
 **Fix.** Only the oldest of those clusters has members whose end counts. The others' nodes are still asked whether they run.
 
-**Test.** `TestASecondRehearsalWithTheFirstOnesLogsRefusesTheClustersTokens`.
+**Test.** `TestASecondRehearsalWithTheFirstOnesLogsAsksWhatItIsFor`.
 
 **Cost.** If an old cluster once woke beside its replacement and is now silent, a restore with the logs of both needs `--as replacement` to take the tokens.

@@ -15,7 +15,7 @@
 The browser keeps the sign-out too, in a cookie that opens nothing, and any process records it when the console is next opened: `TestTheBrowserFinishesASignOutThatEveryProcessHasLost`.
 
 **What no fix can do.** Let the process reach nobody, and let neither it nor the browser return. The others have then seen exactly what they would have without the sign-out, so they must treat the cookie alike.
-They could only end every sign-in whenever any process vanishes. `TestASignInOutlivesTheProcessThatMadeIt` is that twin. So the agent is still told that the revocation is owed.
+They could only end every sign-in whenever any process vanishes. `TestACopiedCookieWorksOnlyUntilASignOutInAnOutageIsRecorded` has both twins. So the agent is still told that the revocation is owed.
 
 **Cost.** Such an answer takes up to 1 s more.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A warning gives what is left of the first wait, and the second is the node's problem.
 
-**Tests.** `TestStatusSaysThatAVouchMustWait` and `TestStatusSaysThatAVouchedNodeStillRepeatsErasures`.
+**Tests.** `TestStatusSaysThatAVouchedNodeStillRepeatsErasures`. The first wait [has since given way](stale-anchor.md#the-fix-the-operator-says-which-run-it-is) to a flag that `status` prints: `TestAVouchMustNameTheAbsentHolderAsStopped`.
 
 **Cost.** None. `status` does not probe the absent node, so the warning also shows where a closed port will end the wait, and says so.

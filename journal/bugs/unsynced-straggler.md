@@ -10,6 +10,6 @@
 
 **What failed.** I had the server look 60 s ahead for an exchange. That passes the scene above, but no outage of over a minute. Every report without exchanges would stay movable for 60 s, though only the last 10 s behind a watermark are safe to change. And `diagnose` would place stored reports otherwise than the cluster did.
 
-**Tests.** `TestReportsThatWereMadeOfflineGetTheFirstExchangeOfTheirClock` in `client`, `web/client/test/dating.test.ts`, and `onlyUnsentReportsOfTheSameClockGetItsFirstExchange` in Kotlin. `TestAStragglerWithASlowClockAndNoExchangeYetIsNotLate` is still expected to fail: it sends the reports bare, as another client may, and [the server cannot tell them from late ones](../right-before-quick.md#a-slow-clocks-bare-backlog). Ours also do if the clock stepped again before they got through, or if a hidden page has already tried to post them.
+**Tests.** `TestReportsThatWereMadeOfflineGetTheFirstExchangeOfTheirClock` in `client`, `web/client/test/dating.test.ts`, and `onlyUnsentReportsOfTheSameClockGetItsFirstExchange` in Kotlin. `TestAStragglerWithASlowClockIsLateOnlyUntilItsFirstExchange` has what is left: it sends the reports bare, as another client may, and [the server cannot tell them from late ones](../right-before-quick.md#a-slow-clocks-bare-backlog). Ours also do if the clock stepped again before they got through, or if a hidden page has already tried to post them.
 
 **Cost.** The browser client grew by 261 bytes gzipped, so the bound on its size went from 13,500 to 14,000.

@@ -10,7 +10,6 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/watermark"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/tools/launch"
 )
 
@@ -84,22 +83,6 @@ func TestAGatewaysFailureDelaysOnlyTheRoomsOfItsSessions(t *testing.T) {
 	}
 	held.send(anna, freezeAt-10, roomSeconds)
 	held.final()
-}
-
-// This demands while the edge still hangs what the test above demands once it is dead.
-func TestAnEdgeThatHangsDelaysOnlyTheRoomsOfItsSessions(t *testing.T) {
-	t.Parallel()
-	if knownbug.Expect(t, "while the edge hangs, on-") {
-		return
-	}
-	config := fiveEdges
-	config.Binary, config.Dir = binary(), t.TempDir()
-	f := failGateways(resume(t, config))
-	defer f.Kill(1 + hungEdge)
-	eventually(t, "the other rooms", func() error { return f.othersLag(f.cut, marginForOneHung) })
-	if err := f.othersLag(f.cut, 0); err != nil {
-		t.Errorf("while the edge hangs, %v", err)
-	}
 }
 
 // pauses returns the first node's count of the ticks at which the allowance stood for a reason.

@@ -6,8 +6,9 @@ import (
 	"example.com/freezeframe/internal/lane/watermark"
 )
 
-// newcomersAwaitedFrom is the cluster version from which a session that has not been heard is awaited while any gateway is missing.
-const newcomersAwaitedFrom = placement.VersionOfRelease5
+// boundedDoubtsFrom is the cluster version from which a session that has not been heard is awaited while any gateway
+// is missing, and the wait for clients whom gateways cannot name has an end.
+const boundedDoubtsFrom = placement.VersionOfRelease5
 
 func (s *Shard) await(c *command.Await) (command.Result, error) {
 	s.counters.Timekeeper.Await(c.Joining, c.For)

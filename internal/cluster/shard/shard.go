@@ -281,7 +281,7 @@ func refuse(why *apierr.Error) ([]byte, error) {
 
 func (s *Shard) tick(index uint64, t *watermark.Tick) error {
 	t.OwnerDown = s.votes.Notices().GivenUp(t.Now) != 0
-	t.AwaitsNewcomers = !s.replaysBefore(newcomersAwaitedFrom)
+	t.Release5 = !s.replaysBefore(boundedDoubtsFrom)
 	s.counters.Timekeeper.Apply(s.underSettings(*t))
 	logTime := s.counters.Timekeeper.LogTime
 	s.ageLog(index)

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"example.com/freezeframe/internal/cluster/placement"
+	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/cborenc"
 	"example.com/freezeframe/report"
@@ -85,7 +86,7 @@ func TestASlowClocksBareBacklogIsTheTwinOfOneThatIsLate(t *testing.T) {
 // The earlier release has passed the session's reports before it stops, and they are late if it runs on. All that the
 // upgrade can do without taking that watermark back is to hold it there for the rest of the allowance.
 func TestTheUpgradeHoldsTheRelayOfASessionThatMovedUnheardWhereItFoundIt(t *testing.T) {
-	r, owedFrom := silentInRelease3(15_000)
+	r, at, owedFrom := silentInRelease3(15_000)
 	defer r.close()
 	served := evidence(r.shards[0].Shard, "ams-1").Watermark
 	if served <= owedFrom {
@@ -95,6 +96,22 @@ func TestTheUpgradeHoldsTheRelayOfASessionThatMovedUnheardWhereItFoundIt(t *test
 	r.runTo(owedFrom + 20_000)
 	if moved := evidence(r.shards[0].Shard, "ams-1").Watermark - served; moved != 0 {
 		t.Errorf("the watermark has moved by %d ms", moved)
+	}
+	// Only now does it show that the session has moved. What it sends from behind that watermark must count as late, and the rest not.
+	for seq := 1; seq < 20; seq++ {
+		one := spoken(owedFrom-1000, seq, false, 0)
+		one.Relay = "ams-1"
+		r.send(at, one)
+	}
+	r.runTo(r.now + 1000)
+	tallies := evidence(r.shards[0].Shard, "ams-1").Tallies
+	for _, tally := range tallies {
+		if tally.Late != relayvote.Settled(tally.First, served) || tally.Late != relayvote.Settled(tally.Seconds().Next-1, served) {
+			t.Errorf("with a watermark of %d, the votes on %v are late: %t", served, tally.Seconds(), tally.Late)
+		}
+	}
+	if !slices.ContainsFunc(tallies, func(t relayvote.Tally) bool { return t.Late }) {
+		t.Error("no vote is late, so no final would be revised")
 	}
 }
 

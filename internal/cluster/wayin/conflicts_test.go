@@ -5,20 +5,27 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"example.com/freezeframe/internal/lib/knownbug"
 )
 
-// The nodes could serve, so the bound on finals holds. But nothing shows whether any client can reach them.
-func TestTheAllowanceRunsSoonAfterTheOnlyEdgeHasGoneForGood(t *testing.T) {
-	if knownbug.Expect(t, "open is false") {
-		return
-	}
+// The nodes could serve, but nothing shows whether any client can reach them.
+func TestTheAllowanceStandsAfterTheOnlyEdgeHasGoneUntilSomebodyReportsAtANode(t *testing.T) {
 	inCluster(t, 3, func(c *cluster) {
 		c.startEdge("a", busy)
 		time.Sleep(10 * time.Second)
 		c.kill("a")
-		c.want(true, 2*time.Minute, 2*time.Minute, "its clients have all gone")
+		c.want(false, 2*time.Second, 10*time.Minute, "its clients may be waiting")
+		c.set("node0", busy)
+		c.want(true, 5*time.Second, time.Minute, "a client uses a node")
+	})
+}
+
+func TestTheAllowanceRunsADayAfterTheOnlyEdgeHasGoneForGood(t *testing.T) {
+	inCluster(t, 1, func(c *cluster) {
+		c.startEdge("a", busy)
+		time.Sleep(10 * time.Second)
+		c.kill("a")
+		c.want(false, 24*time.Hour-time.Minute, time.Second, "within the day")
+		c.want(true, time.Minute+time.Second, time.Second, "after the day")
 	})
 }
 

@@ -143,7 +143,7 @@ func (d *Debtors) overdue(logTime LogTime) int64 {
 // sumUp takes the spans of a lane that has become idle.
 func (d *Debtors) sumUp(l *debtor, owing []clock.Span, logTime LogTime) {
 	for _, span := range owing {
-		if logTime.newcomersFrom != 0 && span.From > l.Changed {
+		if logTime.release5From != 0 && span.From > l.Changed {
 			d.LastJoin = max(d.LastJoin, span.From)
 		}
 	}

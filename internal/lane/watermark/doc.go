@@ -49,6 +49,6 @@
 //
 // Every wait ends, because no gateway's failure adds more than the Lapse to any report's allowance, and nor do the
 // deaths of all the gateways that a session moves between. A gateway that is only cut off has sent its clients elsewhere
-// by then. Only a service that is down or overloaded stops a clock for longer, and if the overload is the gateways' own,
+// by then. Only a service that is down or overloaded stops a clock for longer, and if the overload is some gateways' own,
 // only for the sessions that they go on refusing (refusals.go).
 package watermark

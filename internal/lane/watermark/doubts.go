@@ -15,11 +15,13 @@ type Doubts struct {
 	Dead bool `cbor:"4,keyasint,omitempty"`
 }
 
-// standsInDoubt notes why the shard's own clock stands at a tick, and reports whether a hush is the only reason.
+// standsInDoubt notes why the shard's own clock stands at a tick, and reports whether the only reason is a hush, or gateways
+// that cannot name whom they refuse.
 // The clock stays so while clients come back, and that time goes by the last reason.
 func (k *Timekeeper) standsInDoubt(wayIn, well bool) bool {
 	if !wayIn || !well {
-		k.InDoubt = well && k.Doubts.Hushed
+		hushed, unnamed := well && k.Doubts.Hushed, wayIn && k.wellAndServed()
+		k.InDoubt = hushed || unnamed
 	}
 	return k.InDoubt && k.Lapsing != nil
 }
@@ -27,6 +29,9 @@ func (k *Timekeeper) standsInDoubt(wayIn, well bool) bool {
 // lapseOwnClock ends the waits that have had their whole lapse while the shard's own clock stood in doubt.
 func (k *Timekeeper) lapseOwnClock() {
 	lapsed := k.Lapsing.Overdue
+	if k.Release5From != 0 && k.Listening != nil {
+		lapsed = max(lapsed, k.Listening.Overdue) // as Lapsing stands while a gateway refuses
+	}
 	if lapsed <= k.LogTime.Overdue {
 		return
 	}
@@ -41,6 +46,6 @@ func (t LogTime) Doubts() Doubts { return t.doubts }
 
 // Understood returns the part of a leader's doubts that every copy of the shard can read.
 func (t LogTime) Understood(d Doubts) Doubts {
-	d.Dead = d.Dead && t.newcomersFrom != 0
+	d.Dead = d.Dead && t.release5From != 0
 	return d
 }

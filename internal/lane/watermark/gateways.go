@@ -198,8 +198,10 @@ func (k *Timekeeper) Heartbeat(id uint64, condition Condition) Gateway {
 	switch condition {
 	case RefusingByName:
 		condition = Refusing
-	case Refusing, Swamped:
+	case Refusing:
 		k.becomeUnsure()
+	case Swamped:
+		k.noteStrain()
 	default:
 	}
 	number := k.Hear(id)

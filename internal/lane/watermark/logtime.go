@@ -35,8 +35,8 @@ type Tick struct {
 	Margin int64 `cbor:"-"`
 	// Earlier says that the tick is from before cluster version 6. The shard sets that too.
 	Earlier bool `cbor:"-"`
-	// AwaitsNewcomers says that the tick is of cluster version 7 or later. The shard sets that too.
-	AwaitsNewcomers bool `cbor:"-"`
+	// Release5 says that the tick is of cluster version 7 or later. The shard sets that too.
+	Release5 bool `cbor:"-"`
 	// OwnerDown says that sessions with late reports are refused, as another shard is down. The shard sets that too.
 	OwnerDown bool `cbor:"-"`
 }
@@ -57,11 +57,11 @@ type LogTime struct {
 	// unheard is the time before which a session must last have been heard to have stopped trying.
 	unheard int64
 	earlier bool
-	// newcomersFrom is the Timekeeper's NewcomersFrom.
-	newcomersFrom int64
-	doubts        Doubts
-	delays        *delays
-	stands        *Stands
+	// release5From is the Timekeeper's Release5From.
+	release5From int64
+	doubts       Doubts
+	delays       *delays
+	stands       *Stands
 }
 
 // delays is what waits longer than the shard as a whole. It is nil as a rule.
@@ -99,10 +99,13 @@ type Timekeeper struct {
 	// Lapsing bounds what the deaths of several gateways add to one report's allowance. It runs with the shard's
 	// own clock, and while that stands in doubt, unless a gateway is overloaded or an owner is down. Its allowance is longer by the Lapse.
 	Lapsing *hand `cbor:",omitempty"`
-	// Listening runs with the shard's own clock while the shard is sure who waits, and its allowance is longer by the Lapse too.
+	// Listening runs with the shard's own clock while the shard is sure who waits, and also in doubt while it is wellAndServed.
+	// Its allowance is longer by the Lapse too.
 	// UnsureUntil is the time of Ran until which it is not sure.
 	Listening   *hand `cbor:",omitempty"`
 	UnsureUntil int64 `cbor:",omitempty"`
+	// StrainedUntil is the time of Ran until which that may be for the shard's own overload.
+	StrainedUntil int64 `cbor:",omitempty"`
 	// Doubts is the leader's last word. InDoubt says that the shard's own clock last stood for one alone.
 	Doubts  Doubts `cbor:",omitempty"`
 	InDoubt bool   `cbor:",omitempty"`
@@ -120,8 +123,8 @@ type Timekeeper struct {
 	LastGateway Gateway             `cbor:",omitempty"`
 	// Unplaced is the clock of the sessions that no gateway has spoken for, and is nil while it shows the same as the shard's.
 	Unplaced *gatewayClock `cbor:",omitempty"`
-	// NewcomersFrom is the log time from which that clock stands for any missing gateway, or 0 if it does not yet.
-	NewcomersFrom int64 `cbor:",omitempty"`
+	// Release5From is the log time of the first tick of cluster version 7, or 0. See unplaced.go and refusals.go.
+	Release5From int64 `cbor:",omitempty"`
 	// advice is what OthersServe has said since the last tick.
 	advice *bool
 }
@@ -179,14 +182,14 @@ func (k *Timekeeper) Apply(t Tick) {
 	k.Ran += min(since.Length(), maxTickGap)
 	wasDown := since.Length() > maxTickGap
 	if since.Length() > slowTick {
-		k.becomeUnsure()
+		k.noteStrain()
 	}
 	k.awaitRetries(since, t, wasDown)
 	k.Horizon = max(k.Horizon, k.Outages.Bound(t.Now-Lag))
 	k.endWaitsOfRooms()
 
-	if t.AwaitsNewcomers && k.NewcomersFrom == 0 {
-		k.NewcomersFrom = t.Now
+	if t.Release5 && k.Release5From == 0 {
+		k.Release5From = t.Now
 	}
 	k.noteHung()
 	k.Lateness, k.Margin, k.advice = t.Lateness, max(t.Margin, k.hungMargin()), nil
@@ -200,6 +203,9 @@ func (k *Timekeeper) Apply(t Tick) {
 	}
 	if runs {
 		k.serve(since, k.Lateness+k.Margin, &k.LogTime.Overdue)
+	}
+	sure, bounded := runs && k.sureWhoWaits(), (runs || inDoubt) && k.wellAndServed()
+	if sure || bounded {
 		k.listen(since, t)
 	}
 	if k.Lapsing != nil {
@@ -229,7 +235,7 @@ func (k *Timekeeper) awaitRetries(since clock.Span, t Tick, wasDown bool) {
 func (k *Timekeeper) publish() {
 	t := &k.LogTime
 	t.horizon, t.margin, t.delays, t.stands = k.Horizon, k.marginOf(k.servedSince(t.Overdue)), nil, nil
-	t.earlier, t.doubts, t.newcomersFrom = k.replaysEarlier() && t.Now != 0, k.Doubts, k.NewcomersFrom
+	t.earlier, t.doubts, t.release5From = k.replaysEarlier() && t.Now != 0, k.Doubts, k.Release5From
 	if k.Lapsing != nil {
 		t.lapsed = k.Lapsing.Overdue
 	}

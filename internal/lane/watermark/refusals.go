@@ -9,6 +9,9 @@ import "example.com/freezeframe/internal/lane/clock"
 // The log tells the two apart. A shard is sure who waits if its ticks come promptly, it has refused no entry, and each
 // gateway that refuses names all whom it does. A session that is named goes by that gateway's clock, so no other clock
 // need stand for it. And as it is named again every minute, one that goes unnamed for much longer has stopped trying.
+//
+// Gateways whose own entries fail cannot name everybody. The clocks then stand, as anybody could be there. But if the shard
+// is well and some gateway serves, that is only a doubt, and lapses: a client has by then been named, or been sent elsewhere.
 
 // Both in ms.
 const (
@@ -22,6 +25,19 @@ const (
 func (c Condition) Refuses() bool { return c == Refusing || c == RefusingByName || c == Swamped }
 
 func (k *Timekeeper) becomeUnsure() { k.UnsureUntil = k.Ran + unsureFor }
+
+// noteStrain takes a sign that the shard itself may be overloaded.
+func (k *Timekeeper) noteStrain() {
+	k.becomeUnsure()
+	if k.Release5From != 0 {
+		k.StrainedUntil = k.UnsureUntil
+	}
+}
+
+// wellAndServed reports whether any refusals are the gateways' own, and leave clients some gateway to go to.
+func (k *Timekeeper) wellAndServed() bool {
+	return k.Release5From != 0 && k.Ran >= k.StrainedUntil && k.conditions()[Serving] > 0
+}
 
 func (k *Timekeeper) sureWhoWaits() bool { return k.Ran >= k.UnsureUntil && !k.replaysEarlier() }
 
@@ -46,11 +62,8 @@ func (k *Timekeeper) OthersServe() bool {
 	return *k.advice
 }
 
-// listen takes a span in which the shard's own clock runs.
+// listen takes a span in which a client that still tries would have been heard of.
 func (k *Timekeeper) listen(during clock.Span, t Tick) {
-	if !k.sureWhoWaits() {
-		return
-	}
 	if k.Listening == nil {
 		k.Listening = new(hand)
 	}

@@ -4,14 +4,13 @@ import (
 	"testing"
 
 	"example.com/freezeframe/internal/lane/watermark"
-	"example.com/freezeframe/internal/lib/knownbug"
 )
 
 // second runs the shard for a second, with some ms between its ticks.
 func (s *shard) second(tickEvery int64) {
 	for range 1000 / tickEvery {
 		s.now += tickEvery
-		s.Apply(watermark.Tick{Now: start + s.now, Serving: true, Lateness: lateness, Retention: 1 << 32})
+		s.Apply(watermark.Tick{Now: start + s.now, Serving: true, Lateness: lateness, Retention: 1 << 32, Release5: true})
 	}
 }
 
@@ -60,13 +59,46 @@ func TestTwoOverloadedGatewaysDelayNoRoomOfAThird(t *testing.T) {
 	}
 }
 
-// The shard is well, but the two gateways' links are so bad that their entries fail. The log is that of an overload which may be anybody's.
-func TestGatewaysThatCannotNameWhomTheyRefuseDelayNoRoomOfAThird(t *testing.T) {
-	if knownbug.Expect(t, "has stood for") {
-		return
+// longestHoldsBeside has two gateways overloaded for ten minutes while a third serves. It returns how far some sessions kept the
+// watermark behind: one that crashed at the third, one that crashed at the first, and one that the first names every minute.
+func longestHoldsBeside(o overload) (longest [3]int64) {
+	var s shard
+	s.run(200, true)
+	s.second(250)
+	var holds [3]watermark.Hold
+	for second := range 600 {
+		refusing, serving := s.Heartbeat(1<<40, o.condition), s.Heartbeat(3<<40, watermark.Serving)
+		s.Heartbeat(2<<40, o.condition)
+		if second == 0 {
+			for i, gateway := range []watermark.Gateway{serving, refusing, refusing} {
+				holds[i] = watermark.Hold{Frontier: s.LogTime.Now, Heard: s.LogTime.Now, Gateway: gateway}
+			}
+		}
+		if second%60 == 0 {
+			holds[2].Heard = s.LogTime.Now
+		}
+		s.second(o.tickEvery)
+		for i, hold := range holds {
+			longest[i] = max(longest[i], s.LogTime.Now-max(hold.Frontier, hold.Limit(s.LogTime)))
+		}
 	}
-	if stood := 60_000 - mostlyRefusing(overload{watermark.Refusing, 250}); stood > 0 {
-		t.Errorf("the third's clock has stood for %d ms", stood)
+	return longest
+}
+
+// The shard is well, but the two gateways' links are so bad that their entries fail. A client that waits there unnamed leaves
+// the same log as one that has crashed, so both get a lapse beyond their allowance, and no more.
+func TestGatewaysThatCannotNameWhomTheyRefuseDelayOtherRoomsByOneLapse(t *testing.T) {
+	held := longestHoldsBeside(overload{watermark.Refusing, 250})
+	if want := [3]int64{lateness + watermark.Lapse, lateness + watermark.Lapse, 600_000}; held != want {
+		t.Errorf("the sessions are awaited for %d ms, want %d", held, want)
+	}
+}
+
+func TestAShardThatMayBeOverloadedItselfAwaitsEverybody(t *testing.T) {
+	for _, o := range []overload{{watermark.Refusing, 1000}, {watermark.Swamped, 250}} {
+		if held := longestHoldsBeside(o); held != [3]int64{600_000, 600_000, 600_000} {
+			t.Errorf("with %+v, the sessions are awaited for only %d ms", o, held)
+		}
 	}
 }
 

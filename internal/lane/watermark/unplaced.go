@@ -33,7 +33,7 @@ func (k *Timekeeper) runUnplaced(during clock.Span, longest int64, ownRuns bool)
 
 // someGatewayIsMissing has two sources. The log shows a failure soonest, but only of the gateways that have clients of this shard.
 func (k *Timekeeper) someGatewayIsMissing() bool {
-	if k.NewcomersFrom == 0 {
+	if k.Release5From == 0 {
 		return k.Doubts.CutOff
 	}
 	for id, g := range k.Gateways {
@@ -48,7 +48,7 @@ func (k *Timekeeper) someGatewayIsMissing() bool {
 // One that connected well ahead of its stay counts too, as it may have to connect again when that begins.
 func (h Hold) JoinsAfter(t int64, logTime LogTime) bool {
 	// An earlier session may be part of a sum that has served a watermark by the shard's own clock.
-	covered := logTime.newcomersFrom != 0 && h.Registered >= logTime.newcomersFrom
+	covered := logTime.release5From != 0 && h.Registered >= logTime.release5From
 	unheard := h.Gateway == 0 || h.Frontier > h.Heard+Lag
 	return covered && unheard && h.Frontier > t
 }

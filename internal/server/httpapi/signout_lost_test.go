@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/server/auth"
 )
 
@@ -38,17 +37,13 @@ func TestTheBrowserFinishesASignOutThatEveryProcessHasLost(t *testing.T) {
 	b.want(http.StatusUnauthorized, "GET /v1/relays", "", "", "Cookie", copied)
 }
 
-// This test and the next are twins: the successor has the same state and gets the same request. So no server can pass both.
-func TestASignInOutlivesTheProcessThatMadeIt(t *testing.T) {
-	b, copied, _ := signInAndLoseTheProcess(t, false)
-	b.want(http.StatusOK, "GET /v1/relays", "", "", "Cookie", copied)
-}
-
-// The browser does not come back either. See journal/bugs/sign-out-in-an-outage.md.
-func TestASignOutInAnOutageOutlivesTheOnlyProcessThatKnewOfIt(t *testing.T) {
-	if knownbug.Expect(t, "GET /v1/relays: got 200") {
-		return
+// The two histories are twins: the successor has the same state and gets the same request. So the copy of the cookie works in both,
+// but only until the sign-out is recorded. See journal/bugs/sign-out-in-an-outage.md.
+func TestACopiedCookieWorksOnlyUntilASignOutInAnOutageIsRecorded(t *testing.T) {
+	for signsOut, afterwards := range map[bool]int{false: http.StatusOK, true: http.StatusUnauthorized} {
+		b, copied, kept := signInAndLoseTheProcess(t, signsOut)
+		b.want(http.StatusOK, "GET /v1/relays", "", "", "Cookie", copied)
+		b.want(http.StatusOK, "GET /auth/session", "", "", "Cookie", kept)
+		b.want(afterwards, "GET /v1/relays", "", "", "Cookie", copied)
 	}
-	b, copied, _ := signInAndLoseTheProcess(t, true)
-	b.want(http.StatusUnauthorized, "GET /v1/relays", "", "", "Cookie", copied)
 }

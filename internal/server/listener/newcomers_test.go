@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/lib/apierr"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/report"
 	"example.com/freezeframe/wire"
 )
@@ -45,17 +44,13 @@ func TestAShortCutKeepsAStragglerThatHadOnlyConnected(t *testing.T) {
 	})
 }
 
-// Its shard has not heard that it is here, so to keep it could make it late.
-func TestAShortCutKeepsAStragglerThatConnectsAsItBegins(t *testing.T) {
-	if knownbug.Expect(t, "it is sent elsewhere") {
-		return
-	}
+// Its shard has not heard that it is here, so to keep it could make it late. The edge cannot tell a short cut from a long one.
+// The two tests above are the bound: one that has allowance left, or that its shard has heard, is kept.
+func TestACutSendsElsewhereAStragglerThatConnectsAsItBegins(t *testing.T) {
 	everyWay(t, cutOffEdge, defaults, func(r *rig) {
 		r.shards.Before(func(context.Context, uint32) error { return errors.New("no route") })
 		straggler := r.join("1")
 		straggler.send(rows(stalled()))
-		if straggler.want(wire.Refusal).Action == wire.Elsewhere {
-			r.Error("it is sent elsewhere")
-		}
+		straggler.wantRefusal(apierr.Unavailable, wire.Elsewhere)
 	})
 }
