@@ -9,7 +9,6 @@ import (
 	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query/offline"
 	"example.com/freezeframe/report"
 )
@@ -41,12 +40,12 @@ func TestARelaysIncidentCountsThoseWhoGaveUp(t *testing.T) {
 	}
 }
 
-// The votes of two who report twice a second are those of four.
 func TestARelaysIncidentCountsPeopleWhoReportTwiceASecond(t *testing.T) {
-	if knownbug.Expect(t, "are 40 viewers") {
-		return
-	}
 	expectHeadcount(t, 500, 0)
+}
+
+func TestARelaysIncidentCountsPeopleWhoReportEveryFewSeconds(t *testing.T) {
+	expectHeadcount(t, 3000, 100)
 }
 
 // expectHeadcount has a relay fail 20 calls of two, whose timers fire every so many ms, and up to so many late.

@@ -51,6 +51,7 @@ func (s *Shard) publishSettings() {
 func (s *Shard) raiseVersion(version int) {
 	s.noteNewRules(version)
 	s.counters.Version = max(s.counters.Version, version)
+	s.chooseVoting()
 }
 
 func (s *Shard) applySettings(c *command.Settings) (command.Result, error) {

@@ -14,7 +14,7 @@ import (
 // entry is one report. It has no pointers, so the garbage collector skips millions of them.
 type entry struct {
 	end     int64 // with err, the placement, once the room is built
-	second  int64 // in which its sign counts
+	second  int64 // to which it is dated
 	err     int32
 	seq     int32
 	layout  uint32
@@ -24,11 +24,13 @@ type entry struct {
 	late    bool
 	anchors bool
 	// told says that a line gave the placement.
-	told     bool
-	sign     relayvote.Sign
-	harm     relaysign.Harm
-	strained bool
-	vanished bool
+	told bool
+	sign relayvote.Sign
+	// It votes in so many seconds, of which the first is so many after its own.
+	votes, firstVote int8
+	harm             relaysign.Harm
+	strained         bool
+	vanished         bool
 	// mark is of what the report received, and sendingMark of what it sent.
 	mark, sendingMark cohort.Flags
 }
@@ -72,8 +74,8 @@ func mustHold(err error) {
 
 type knownLayout struct {
 	*report.Layout
-	number uint32
-	votes  bool
+	number             uint32
+	votes, unconnected bool
 }
 
 func (s *rowStore) intern(encoded []byte) knownLayout {
@@ -89,7 +91,7 @@ func (s *rowStore) intern(encoded []byte) knownLayout {
 		number = uint32(len(s.layouts))
 		s.layouts, s.numbers[layout.Encoded] = append(s.layouts, layout), number
 	}
-	return knownLayout{s.layouts[number], number, relaysign.Votes(s.layouts[number])}
+	return knownLayout{s.layouts[number], number, relaysign.Votes(s.layouts[number]), relaysign.Unconnected(s.layouts[number])}
 }
 
 // batch is a recording.Sink. Prepare does all that needs no shared state.
@@ -153,8 +155,15 @@ func (b *batch) encode(e *entry, r *report.Report) *report.Layout {
 		e.vanished = relaysign.Vanished(layout.Layout, &b.row, nil)
 		e.mark = relaysign.CohortFlags(layout.Layout, &b.row, e.sign)
 	}
+	if layout.unconnected && relaysign.Overdue(&stamp) {
+		e.sign = relayvote.Dark
+	}
 	e.sendingMark = relaysign.SendingFlags(layout.Layout, &b.row)
 	e.second, e.strained = relaysign.Second(&stamp), relaysign.Strained(layout.Layout, &b.row)
+	if e.sign != relayvote.NoSign {
+		votes := relaysign.Seconds(&stamp)
+		e.votes, e.firstVote = int8(votes.Len()), int8(votes.First-e.second) //nolint:gosec // only a report of a few seconds has a sign
+	}
 	return layout.Layout
 }
 

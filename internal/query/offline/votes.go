@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"example.com/freezeframe/internal/diagnosis/cohort"
+	"example.com/freezeframe/internal/diagnosis/relaysign"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/query"
@@ -64,7 +65,7 @@ func (rs *Rooms) votelessRooms(want relayvote.Want) map[relayvote.RoomID]string 
 		rs.talliesOf(r) // which deduplicates
 		for _, s := range r.sessions {
 			for i := range s.reports {
-				if e := &s.reports[i]; counted[e.layout] && e.sign == relayvote.NoSign && want.Seconds.Span().Contains(e.second*1000) {
+				if e := &s.reports[i]; counted[e.layout] && (e.sign == relayvote.NoSign || !relaysign.Votes(rs.rows.layouts[e.layout])) && want.Seconds.Span().Contains(e.second*1000) {
 					names[relayvote.IDOf(want.Relay, r.id)] = r.id
 					break
 				}
@@ -153,18 +154,18 @@ func (rs *Rooms) talliesOf(r *room) map[string][]relayvote.Tally {
 		}
 		for i := range s.reports {
 			e := &s.reports[i]
-			if e.sign == relayvote.NoSign {
-				continue
-			}
-			if p := (page{rs.rows.layouts[e.layout].Shape.Relay, e.second - e.second%pageSeconds, e.late}); counts == nil || p != current {
-				current, counts = p, pages[p]
-				if counts == nil {
-					counts = make([]relayvote.Counts, pageSeconds)
-					pages[p] = counts
-					r.tallies[p.relay] = append(r.tallies[p.relay], relayvote.Tally{Room: relayvote.IDOf(p.relay, r.id), First: p.first, Counts: counts, Late: p.late})
+			first := e.second + int64(e.firstVote)
+			for second := first; second < first+int64(e.votes); second++ {
+				if p := (page{rs.rows.layouts[e.layout].Shape.Relay, second - second%pageSeconds, e.late}); counts == nil || p != current {
+					current, counts = p, pages[p]
+					if counts == nil {
+						counts = make([]relayvote.Counts, pageSeconds)
+						pages[p] = counts
+						r.tallies[p.relay] = append(r.tallies[p.relay], relayvote.Tally{Room: relayvote.IDOf(p.relay, r.id), First: p.first, Counts: counts, Late: p.late})
+					}
 				}
+				counts[second-current.first][e.sign]++
 			}
-			counts[e.second-current.first][e.sign]++
 		}
 	}
 	return r.tallies

@@ -52,11 +52,18 @@ func (p poll) add(r *room, relay string, second int64, v vote) {
 	b.counts[v.sign]++
 }
 
+// cast adds a report's vote in each of its seconds.
+func (p poll) cast(r *room, m mark, v vote) {
+	for second := m.seconds.First; second < m.seconds.Next; second++ {
+		p.add(r, m.relay, second, v)
+	}
+}
+
 // mark is where and how a report votes. Its sign is NoSign if it does not.
 type mark struct {
-	relay  string
-	second int64
-	sign   relayvote.Sign
+	relay   string
+	seconds relayvote.Seconds
+	sign    relayvote.Sign
 }
 
 // layouts holds each parsed layout by its encoding.
@@ -73,14 +80,16 @@ func (known layouts) markOf(r *report.Report) (mark, error) {
 		}
 		known[string(encoded)] = layout
 	}
-	if !relaysign.Votes(layout) {
-		return mark{sign: relayvote.NoSign}, nil
-	}
 	var row report.Row
 	row.Set(r)
-	sign, _ := relaysign.Of(layout, &row)
-	stamp := clock.StampOf(&row.Head)
-	return mark{layout.Shape.Relay, relaysign.Second(&stamp), sign}, nil
+	stamp, sign := clock.StampOf(&row.Head), relayvote.NoSign
+	switch {
+	case relaysign.Votes(layout):
+		sign, _ = relaysign.Of(layout, &row)
+	case relaysign.Unconnected(layout) && relaysign.Overdue(&stamp):
+		sign = relayvote.Dark
+	}
+	return mark{layout.Shape.Relay, relaysign.Seconds(&stamp), sign}, nil
 }
 
 // takePoll follows the indexing of all deliveries.
@@ -91,7 +100,7 @@ func (h *history) takePoll() error {
 		for _, id := range slices.Sorted(maps.Keys(r.sessions)) {
 			for _, m := range r.sessions[id].reports {
 				if m.sign != relayvote.NoSign {
-					h.poll.add(r, m.relay, m.second, vote{&m.delivery, m.sign, r.sessions[id].acked})
+					h.poll.cast(r, m.mark, vote{&m.delivery, m.sign, r.sessions[id].acked})
 				}
 			}
 		}
@@ -158,7 +167,7 @@ func (h *history) pollLibraries() error {
 			if at := slices.IndexFunc(counts[s], func(count *record.Event) bool { return int64(count.Ack.Saved) > line.Report.Seq }); at >= 0 {
 				d.acked = counts[s][at].End
 			}
-			h.poll.add(r, m.relay, m.second, vote{d, m.sign, s.acked})
+			h.poll.cast(r, m, vote{d, m.sign, s.acked})
 			return nil
 		})
 		if err != nil {
