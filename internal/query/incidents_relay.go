@@ -59,6 +59,17 @@ func (d *Service) readVotes(ctx context.Context, relay string, span clock.Span, 
 	return v, nil
 }
 
+// status says how settled a judgement of the votes is. Differs reports whether it was another when they were first closed.
+func (v *relayVotes) status(q VotesQuestion, differs func(first *relayvote.Table) bool) verdict.Status {
+	switch {
+	case v.Watermark < q.Until:
+		return verdict.Provisional
+	case v.InPieces(), v.asFirstClosed != nil && differs(v.asFirstClosed):
+		return verdict.Revised
+	}
+	return verdict.Final
+}
+
 // withOnsets reads further back, for as long as that could show that rooms which are dark in a span went dark together.
 func (d *Service) withOnsets(ctx context.Context, relay string, v *relayVotes, span clock.Span, q VotesQuestion) (_ *relayVotes, err error) {
 	for earliest := span.From - incident.LongestMs; err == nil && v.span.From > max(earliest, v.expired) && incident.DarkBefore(span, v.table); {
@@ -91,13 +102,11 @@ func (q *inquest) relayParts(ctx context.Context, c incident.Case) (parts incide
 	if err != nil {
 		return nil, err
 	}
-	parts, partials, status := incident.RelayParts(c, q.votes.table), incident.Partials(c, q.votes.table), verdict.Final
-	switch first := q.votes.asFirstClosed; {
-	case q.votes.Watermark < question.Until:
-		status = verdict.Provisional
-	case q.votes.InPieces(), first != nil && (!slices.Equal(parts, incident.RelayParts(c, first)) || !reflect.DeepEqual(partials, incident.Partials(c, first))):
-		status = verdict.Revised
-	}
+	parts, partials := incident.RelayParts(c, q.votes.table), incident.Partials(c, q.votes.table)
+	status := q.votes.status(question, func(first *relayvote.Table) bool {
+		sameNominees := reflect.DeepEqual(partials, incident.Partials(c, first)) && reflect.DeepEqual(incident.Unserved(c, q.votes.table), incident.Unserved(c, first))
+		return !sameNominees || !slices.Equal(parts, incident.RelayParts(c, first))
+	})
 	q.rest(incident.Evidence{Subject: c.Subject, Span: clock.Span{From: q.votes.span.From, To: reads.To}}, status)
 	for _, p := range partials {
 		jury, err := q.episodesOf(ctx, p.Jury, c.Slice)
@@ -110,6 +119,15 @@ func (q *inquest) relayParts(ctx context.Context, c incident.Case) (parts incide
 	if err := q.heedControls(ctx, parts, clock.Span{From: reads.From, To: question.Until}); err != nil {
 		return nil, err
 	}
+	chronic, err := q.chronicParts(ctx, c, len(parts) == 0)
+	if err != nil {
+		return nil, err
+	}
+	unreachable, err := q.unreachableParts(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	parts = slices.Concat(parts, chronic, unreachable)
 	for _, id := range incident.LoneRooms(c, q.votes.table) {
 		room, named := q.votes.Names[id]
 		if !named {
@@ -126,9 +144,14 @@ func (q *inquest) relayParts(ctx context.Context, c incident.Case) (parts incide
 	return parts, nil
 }
 
+// othersFor returns the other relays, for a judgement that may read a span.
+func (q *inquest) othersFor(ctx context.Context, reads clock.Span) *others {
+	return &others{ctx: ctx, relays: q.relays, cohorts: q.cohorts, reads: reads, closed: true, revised: true, passive: !q.mayClose, incident: true, read: map[relayvote.Want][]relayvote.Tally{}}
+}
+
 // heedControls turns those of a relay's parts into sequels in whose seconds people on other relays were hit in the same way.
 func (q *inquest) heedControls(ctx context.Context, parts incident.Parts, reads clock.Span) error {
-	o := &others{ctx: ctx, relays: q.relays, cohorts: q.cohorts, reads: reads, closed: true, revised: true, passive: !q.mayClose, incident: true, read: map[relayvote.Want][]relayvote.Tally{}}
+	o := q.othersFor(ctx, reads)
 	for i := range parts {
 		p := &parts[i]
 		if p.Rooms == 0 || q.votes.table.FailedOutright(relayvote.SecondsOver(p.Span())) {

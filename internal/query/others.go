@@ -62,6 +62,8 @@ type others struct {
 	noFinalYet bool
 
 	read map[relayvote.Want][]relayvote.Tally
+	// surveyed has the wants for which the ticket's own room is read too.
+	surveyed []relayvote.Want
 	// open has the relays whose watermarks have not passed, and gap says why some rooms were not read.
 	open []string
 	gap  error
@@ -164,7 +166,10 @@ func (o *others) fetch(questions []relayvote.Question, wantOf func(relayvote.Que
 			evidence.JoinErasedPieces()
 		}
 		o.inPieces = o.inPieces || evidence.InPieces()
-		o.read[want] = slices.DeleteFunc(evidence.Tallies, func(t relayvote.Tally) bool { return t.Room == own })
+		if !slices.Contains(o.surveyed, want) {
+			evidence.Tallies = slices.DeleteFunc(evidence.Tallies, func(t relayvote.Tally) bool { return t.Room == own })
+		}
+		o.read[want] = evidence.Tallies
 		if relay := cmp.Or(want.About, want.Relay); (mayBeOpen || evidence.Watermark < o.reads.To) && !slices.Contains(o.open, relay) {
 			o.open = append(o.open, relay)
 		}

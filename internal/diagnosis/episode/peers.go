@@ -182,7 +182,7 @@ func answersOf(a *account.Account, span clock.Span, counts func(*account.Placed)
 		if r.Responses.Int() > 0 || !r.Responses.Known() && before.RTT.Known() && r.RTT != before.RTT || heardWithoutMedia(r) {
 			answered = 1
 		}
-		if r.Relay != before.Relay || r.Connection > report.Connected {
+		if r.Relay != before.Relay || r.Connection > report.Connected && !staysDown(a.Reports[i:]) {
 			answered = 0 // it was on a new way
 		}
 		switch counted := counts(r); {
@@ -199,6 +199,29 @@ func answersOf(a *account.Account, span clock.Span, counts func(*account.Placed)
 	// A session that has only just joined has no pace to go by.
 	found.Seen, found.Due = weight*found.Seen, weight*usual*found.Ms/max(usualMs, baselineMs/3)
 	return found
+}
+
+// staysDown reports whether a connection is still not up well after the first of some reports. An answer then led to nothing, as when
+// the encryption handshake fails. One that is followed by a connection only marks the end of an outage.
+func staysDown(reports []account.Placed) bool {
+	const handshakeMs = 5000
+	for i := range reports {
+		if r := &reports[i]; r.Connection <= report.Connected || r.At.End > reports[0].At.End+handshakeMs {
+			return r.Connection > report.Connected
+		}
+	}
+	return false
+}
+
+// AnsweredInVain reports whether a relay answered several of a session's checks in a span, and its connection stayed down all the same.
+func AnsweredInVain(a *account.Account, span clock.Span) bool {
+	answers := 0
+	for i := range a.Reports {
+		if r := &a.Reports[i]; span.Contains(r.At.End) && r.Responses.Int() > 0 && staysDown(a.Reports[i:]) {
+			answers++
+		}
+	}
+	return answers >= Several
 }
 
 // heardWithoutMedia stands in for a count of responses: something came from the relay in a report that has no packet of any track.

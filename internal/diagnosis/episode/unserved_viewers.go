@@ -18,14 +18,16 @@ type Unserved struct {
 	Relay   string
 	// Disconnected says that the connection was down, or never came up.
 	Disconnected bool
+	// NeverConnected says that it had not been up before either.
+	NeverConnected bool
 	// MaybeUntried says that the client does not tell such a connection from one that waits for its answer.
 	MaybeUntried bool
 	// Unattached says that the app had given up its connection, and had no other in use. Missed says that there were streams to get, as it got them again or their senders went on.
 	Unattached, Missed bool
 	// Presents says that the session is one that an audience waits for.
 	Presents bool
-	// RelayServed says that others on the same relay got their streams well.
-	RelayServed bool
+	// RelayServed says that others on the same relay got their streams well, and RoomServed that anybody did for a while.
+	RelayServed, RoomServed bool
 	// Awaited is set if the session was connected, and nobody got a stream because this sender was cut off.
 	Awaited *Stranded
 }
@@ -44,6 +46,7 @@ func (q *Search) FindUnserved() (*Unserved, error) {
 			}
 			u.Span = u.Span.Intersect(q.Span)
 			if u.Span.Length() > connectMs && (found == nil || u.Span.Length() > found.Span.Length()) && !q.watchesElsewhere(&q.Accounts[i], u.Span) {
+				u.NeverConnected = u.Disconnected && NeverConnected(&q.Accounts[i], u.Span)
 				found = &u
 			}
 		}
@@ -67,7 +70,8 @@ func (q *Search) FindUnserved() (*Unserved, error) {
 			}
 		}
 	}
-	if !found.Disconnected && !found.Missed && unite(anywhere).Overlap(grid.Span) <= 2*connectMs {
+	found.RoomServed = unite(anywhere).Overlap(grid.Span) > 2*connectMs
+	if !found.Disconnected && !found.Missed && !found.RoomServed {
 		return q.awaitingSender(found, grid.Span)
 	}
 	found.RelayServed = 4*unite(here).Overlap(grid.Span) >= 3*grid.Span.Length()
@@ -183,6 +187,22 @@ func (q *Search) leftSendingOnly(a *account.Account) ([]Unserved, error) {
 		return nil, nil
 	}
 	return []Unserved{{Span: longest, Session: &a.Session, Relay: before.Relay, Unattached: true, Missed: true}}, nil
+}
+
+// NeverConnected reports whether all that was read of a session, up to the last moment of a span, says that its connection was not up and that its relay had never answered.
+func NeverConnected(a *account.Account, span clock.Span) bool {
+	tried := false
+	for i := range a.Reports {
+		r := &a.Reports[i]
+		if r.At.End > span.To-connectMs {
+			break
+		}
+		if r.Connection == report.Connected || r.RTT.Known() || !gotNothing(r) && len(r.Received) > 0 {
+			return false
+		}
+		tried = tried || disconnected(r, r.Connection != 0)
+	}
+	return tried
 }
 
 func presents(a *account.Account) bool {

@@ -50,6 +50,8 @@ type Incident struct {
 	Through int64 `json:"-" cbor:"through,omitempty"`
 	// Viewers is how many were in the room, if that was counted for the webhook.
 	Viewers int `json:"-" cbor:"viewers,omitempty"`
+	// how is what a part's people suffered on their relay, if they did not lose their streams together. It goes into the sentence.
+	how string
 }
 
 // Span is the incident's time, which has no end while it lasts.
@@ -65,6 +67,13 @@ func (i *Incident) blamesSame(o *Incident) bool {
 // Newest orders incidents as they are listed.
 func Newest(a, b Incident) int { return cmp.Or(cmp.Compare(b.Start, a.Start), cmp.Compare(a.ID, b.ID)) }
 
+// What the people on a relay suffered.
+const (
+	lostTogether    = "lost audio or video together"
+	lostInTurn      = "lost audio or video again and again, at moments of their own"
+	unableToConnect = "could not connect to it"
+)
+
 // describe gives a sentence, and an id that outlasts a small change of the start, as more reports come.
 // A sender is named by id, so that erasing a name need not reach incidents.
 func (i *Incident) describe() {
@@ -72,7 +81,8 @@ func (i *Incident) describe() {
 	case verdict.Cohort:
 		i.Sentence = i.cohortSentence()
 	case verdict.Relay:
-		i.Sentence = fmt.Sprintf("Relay %s: %d of %d viewers in %s lost audio or video together.", i.Culprit, i.Affected, i.Compared, rooms(i.Rooms))
+		i.Sentence = fmt.Sprintf("Relay %s: %d of %d viewers in %s %s.", i.Culprit, i.Affected, i.Compared, rooms(i.Rooms), cmp.Or(i.how, lostTogether))
+		i.how = ""
 	default:
 		i.Sentence = fmt.Sprintf("Sender %s's %s in room %s: %d of %d viewers lost that sender's audio or video together.", i.Culprit, i.Cause, i.Room, i.Affected, i.Compared)
 	}

@@ -190,6 +190,7 @@ func (parts Parts) joined() (runs Parts) {
 		run := &runs[at]
 		if run.End = max(run.End, p.End); cmp.Or(p.Rooms-run.Rooms, p.Affected-run.Affected) > 0 {
 			run.Blame, run.Rooms, run.Affected, run.Compared = p.Blame, p.Rooms, p.Affected, p.Compared
+			run.how = p.how
 		}
 	}
 	return runs

@@ -33,6 +33,8 @@ type Others interface {
 	Ask(questions ...Question) ([]Finding, error)
 	// Compare is Ask for the other relays in the same seconds. It is a further round, so what is asked may depend on the answers to Ask.
 	Compare(questions ...Question) ([]Control, error)
+	// Survey reads the minutes around each episode, for a relay that fails its people one at a time. It takes up to two further rounds.
+	Survey(questions ...Question) ([]Survey, error)
 }
 
 // Question asks whether a relay caused an episode.
@@ -47,9 +49,14 @@ type Question struct {
 
 // Reads returns the seconds that the question needs, of the time that its verdict may read.
 func (q Question) Reads(verdictReads clock.Span) Seconds {
+	return SecondsOver(q.Episode.Widen(baselineMs, recoveryMs)).Intersect(readable(verdictReads))
+}
+
+// readable returns the seconds whose votes all come from reports that a verdict may read.
+func readable(verdictReads clock.Span) Seconds {
 	allowed := SecondsOver(verdictReads.Widen(0, -GuardMs))
 	allowed.First, allowed.Next = allowed.First+1, allowed.Next-1
-	return SecondsOver(q.Episode.Widen(baselineMs, recoveryMs)).Intersect(allowed)
+	return allowed
 }
 
 // Finding answers a Question. The zero value is that of no other rooms.
@@ -74,6 +81,8 @@ type Finding struct {
 	Dark int
 	// SinglesOut says that more people were hit beside spared neighbours than private trouble explains.
 	SinglesOut bool
+	// WithBouts counts the rooms in which somebody had a short trouble of their own, during the episode or in the half minute before it.
+	WithBouts int
 	// Witnesses has one for each of the Rooms, sorted by session. Sum is their hash.
 	Witnesses []verdict.Witness
 	Sum       verdict.WitnessSum
@@ -124,6 +133,7 @@ func judgeTable(q Question, table *Table) Finding {
 		if vote == Abstains {
 			continue
 		}
+		f.WithBouts += min(1, len(boutsIn(table.Rooms[r].Counts)))
 		first := int(episode.First - reads.First)
 		if alike(table.Votes[r], first, episode.Len(), q.Cut) || alike(minorityVotes(table.Rooms[r].Counts), first, episode.Len(), q.Cut) {
 			f.Alike, vote = f.Alike+1, WasHit

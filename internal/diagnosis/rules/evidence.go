@@ -170,6 +170,10 @@ func (f *finding) relayUnproven() bool { return f.Cause == verdict.Uplink && f.s
 func (f *finding) notViewer() string {
 	t := f.facts
 	switch others := t.count(t.From, anywhere); {
+	case f.rule.name == ruleChronic.name:
+		return "The others on the same relay had the same trouble at other moments, and those on other relays did not."
+	case f.rule.name == ruleRefused.name:
+		return othersRefusedToo
 	case t.Viewer != nil && others.hit > 1:
 		return number(others.hit) + " other viewers lost the same sender at the same time."
 	case others.hit > 1:

@@ -40,8 +40,10 @@ func (q *evaluation) explainNothing(v *verdict.Verdict, listed int) (verdict.Wit
 	var words []string
 	switch thrownOut := q.ThrownOut(); {
 	case unserved != nil:
-		r, c = q.blameUnserved(v, unserved)
-		words = []string{"{unserved}", seconds(unserved.Span.Length()), "{here}", unserved.Relay}
+		if r, c, err = q.judgeUnserved(v, unserved); err != nil {
+			return verdict.WitnessSum{}, err
+		}
+		words = []string{"{unserved}", seconds(unserved.Span.Length()), "{here}", unserved.Relay, "{relay}", unserved.Relay}
 		if unserved.Awaited != nil {
 			name := cmp.Or(unserved.Awaited.Session.Name, unserved.Awaited.Session.Participant)
 			words = append(words, "{Sender}", name, "{sender}", name, "{presenter}", "the presenter")
@@ -136,13 +138,28 @@ func (q *evaluation) stillToCome(gap clock.Span) bool {
 	return q.now != 0 && q.now <= q.Span.To && gap.From >= q.now-episode.LullMs
 }
 
-// blameUnserved judges a person who got no stream at all. Only a connection that failed while its relay served others convicts their network.
-func (q *evaluation) blameUnserved(v *verdict.Verdict, u *episode.Unserved) (rule, counsel) {
+// judgeUnserved judges a person who got no stream at all.
+func (q *evaluation) judgeUnserved(v *verdict.Verdict, u *episode.Unserved) (rule, counsel, error) {
 	v.Start, v.End, v.Affected = u.Span.From, u.Span.To, 1
 	network := verdict.Blame{Side: verdict.Viewer, Cause: verdict.Downlink, Culprit: q.Person}
 	if u.Presents {
 		network = verdict.Blame{Side: verdict.Sender, Cause: verdict.Uplink, Culprit: q.Person}
 	}
+	found, err := q.heedNewcomers(u, network)
+	if err != nil || found.branch == "" {
+		r, c := q.blameUnserved(v, u, network)
+		return r, c, err
+	}
+	v.Blame, v.Suspects, v.Branch = found.Blame, found.suspects, found.branch
+	if found.Side == verdict.Relay {
+		v.RuledOut = []verdict.RuledOut{{Side: network.Side, Reason: othersRefusedToo}}
+		return found.rule, counselRelay, nil
+	}
+	return found.rule, counselInconclusive, nil
+}
+
+// blameUnserved goes by the person's own room. Only a connection that failed while its relay served others convicts their network.
+func (q *evaluation) blameUnserved(v *verdict.Verdict, u *episode.Unserved, network verdict.Blame) (rule, counsel) {
 	switch {
 	case u.Awaited != nil:
 		return blameAwaited(v, u)

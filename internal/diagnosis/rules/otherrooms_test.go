@@ -237,3 +237,8 @@ func TestOneEpisodeHasOneCulprit(t *testing.T) {
 func (o *otherRooms) Compare(questions ...relayvote.Question) ([]relayvote.Control, error) {
 	return make([]relayvote.Control, len(questions)), o.err
 }
+
+// Survey finds no relay that fails its people one at a time.
+func (o *otherRooms) Survey(questions ...relayvote.Question) ([]relayvote.Survey, error) {
+	return make([]relayvote.Survey, len(questions)), o.err
+}

@@ -4,6 +4,7 @@ package rules
 var nearRelaySuspect = suspect{part: rival, marks: []mark{
 	{"first-moment", ruleTooSoon, inRoom, hidden(firstMoment, anyOf(allOf(anyOf(blamesViewer, not(severalHit)), not(senderLostPackets)),
 		allOf(blamesUplink, outage, not(capShows), not(otherRoomsClearSendersRelay))))},
+	{"sender-was-answered", ruleHandshake, uplink, seen(senderAnsweredInVain)},
 	{"relay-singles-people-out", ruleContested, ownLink, seen(anyOf(blamesDownlink, senderFailedBothWays), nearRelaySinglesOut)},
 	{"rooms-in-step", ruleContested, ownLink, seen(nearRelaysRoomsWereInStep)},
 	{"relay-failed-many-rooms", ruleContested, ownLink, seen(nearRelayFailedManyRooms)},

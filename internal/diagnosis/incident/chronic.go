@@ -1,0 +1,38 @@
+package incident
+
+import (
+	"example.com/freezeframe/internal/diagnosis/relayvote"
+)
+
+// A relay that fails its people one at a time shows only over three slices, which are the periods of a relayvote.Chronic.
+// So its incident is dated in whole slices, and opens a minute or more after its start.
+
+// ChronicMs is how far before and after a slice the votes are read, to see whether it belongs to a chronic fault.
+const ChronicMs = (relayvote.ChronicSeconds - relayvote.PeriodSeconds) * 1000
+
+// Restless reports whether a relay's slice could be part of a chronic fault.
+func Restless(c Case, votes *relayvote.Table) bool {
+	return len(votes.Rooms) >= relayvote.LeastChronicRooms && relayvote.BoutsOf(votes.Rooms).Restless(relayvote.SecondsOver(c.Span()))
+}
+
+// ChronicOver returns the earliest chronic stretch of some seconds that takes in a relay's slice, or nil.
+func ChronicOver(c Case, votes *relayvote.Table, within relayvote.Seconds) *relayvote.Chronic {
+	bouts := relayvote.BoutsOf(votes.Rooms)
+	for before := int64(ChronicMs); before >= 0; before -= SliceMs {
+		stretch := relayvote.SecondsOver(c.Span().Widen(before, ChronicMs-before))
+		if stretch.Next > within.Next {
+			break
+		}
+		if found := bouts.Chronic(stretch); found != nil && found.RoomsHit >= relayvote.LeastChronicRooms {
+			return found
+		}
+	}
+	return nil
+}
+
+// ChronicPart returns the part that a chronic stretch is of a relay's slice, as far as its votes have been read.
+func ChronicPart(c Case, votes *relayvote.Table, chronic *relayvote.Chronic) Incident {
+	part := relayPart(c, c.Span().Intersect(votes.Seconds.Span()), chronic.Result)
+	part.how = lostInTurn
+	return part
+}

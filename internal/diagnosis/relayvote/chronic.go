@@ -1,0 +1,221 @@
+package relayvote
+
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/stat"
+)
+
+// A relay that is short of capacity, or has a bad network card, fails each of its people for a few seconds now and then.
+// In any one second it looks healthy, and each victim looks like somebody with a bad link. Three things tell it from bad links:
+// the trouble is in most of its rooms, it keeps coming for minutes, and the other relays have far less of it.
+// journal/chronic-relay.md has the thresholds' numbers.
+
+const (
+	// A stretch is judged in three periods, and each must show the trouble. One fault that passes does not reach into them all.
+	PeriodSeconds  = 30
+	ChronicSeconds = 3 * PeriodSeconds
+	// chronicStep is how far apart the stretches begin that are tried.
+	chronicStep = 10
+	// LongestBoutSeconds is the longest trouble that counts as a bout. What lasts longer is a bad link, or shows in the votes.
+	LongestBoutSeconds = 15
+	// chronicPermille of the time in trouble is a freeze of a second and a half in each minute, for everybody.
+	// The private trouble of a crowd comes to about half of that.
+	chronicPermille = 25
+	// leastPeriodBouts in a period are more than one person's bad moment.
+	leastPeriodBouts = 2
+	// LeastChronicRooms are too many to share one network. With fewer, the votes do not show whether the victims take turns.
+	LeastChronicRooms = 3
+	// A provider that has most of one relay's people may have only a seventh of that share on the others. So the relay is
+	// to blame only if it has convictRatio times their trouble, and it is in doubt from doubtRatio on.
+	convictRatio, doubtRatio = 10, 3
+	// The other relays are a control if they would have had leastControlBouts at this one's rate.
+	leastControlBouts = 12
+)
+
+// bout is one person's short run of trouble, as far as counts show it. Its seconds index a room's counts.
+type bout struct{ first, next int }
+
+// boutsIn finds the bouts in a room's counts. Counts name nobody, so a bout is a time for which one more was troubled than before and after.
+// Where two overlap, the later is taken to end first, which keeps their number right.
+func boutsIn(counts []Counts) (bouts []bout) {
+	var open []int
+	seen := false
+	for i, c := range counts {
+		if c.Total() == 0 {
+			continue
+		}
+		troubled := troubledApart(c)
+		for ; len(open) > troubled; open = open[:len(open)-1] {
+			if b := (bout{open[len(open)-1], i}); b.first >= 0 && b.isLoss(counts, len(open) > 1) {
+				bouts = append(bouts, b)
+			}
+		}
+		for len(open) < troubled {
+			first := i
+			if !seen {
+				first = -1 // its start is not known
+			}
+			open = append(open, first)
+		}
+		seen = true
+	}
+	return bouts
+}
+
+// troubledApart counts those who were in trouble while somebody beside them was fine, or who had nobody beside them.
+// When all of a room is hit, the cause may be its sender.
+func troubledApart(c Counts) int {
+	if c[Fine] == 0 && c.Total() > 1 {
+		return 0
+	}
+	return c.Total() - int(c[Fine])
+}
+
+// isLoss tells a bout from a pause in speech, in which nothing is seen to be lost, and from the noise of counting.
+// While others are in trouble, a count is one too high whenever two reports of theirs fall in one second.
+func (b bout) isLoss(counts []Counts, amongOthers bool) bool {
+	seconds := b.next - b.first
+	if seconds > LongestBoutSeconds || amongOthers && seconds == 1 {
+		return false
+	}
+	return slices.ContainsFunc(counts[b.first:b.next], func(c Counts) bool { return c[Hit] > 0 })
+}
+
+// Chronic is a stretch in which a relay's people had bouts of trouble throughout.
+type Chronic struct {
+	Seconds Seconds
+	// Result counts the rooms that had a bout, and about how many people did.
+	Result
+	Bouts int
+	// LongBout is how many seconds nine bouts in ten lasted at most.
+	LongBout int64
+	// Permille is the share of the time for which people were in trouble, in the median room.
+	Permille int64
+	// Control is what the other relays show of the same stretch. It is set by whoever has read them.
+	Control Control
+}
+
+// ChronicAround returns the worst chronic stretch that holds a second, or nil. Each room has counts for all the seconds that were read.
+func ChronicAround(rooms []Tally, reads Seconds, second int64) (worst *Chronic) {
+	found := BoutsOf(rooms)
+	// The stretches begin at round times, so that the tickets of a storm ask for the same controls.
+	for first := second - second%chronicStep; first+ChronicSeconds > second; first -= chronicStep {
+		c := found.Chronic(Seconds{First: first, Next: first + ChronicSeconds})
+		if c != nil && (worst == nil || c.Bouts > worst.Bouts) {
+			c.Seconds, worst = c.Seconds.Intersect(reads), c
+		}
+	}
+	return worst
+}
+
+// Bouts holds those of all of a relay's rooms.
+type Bouts struct {
+	rooms  []Tally
+	byRoom [][]bout
+}
+
+// BoutsOf finds the bouts of whole rooms.
+func BoutsOf(rooms []Tally) *Bouts {
+	b := &Bouts{rooms: rooms}
+	for _, room := range rooms {
+		b.byRoom = append(b.byRoom, boutsIn(room.Counts))
+	}
+	return b
+}
+
+// Chronic returns a stretch of ChronicSeconds if most rooms had bouts in it, and each of its periods is Restless. Otherwise it returns nil.
+func (b *Bouts) Chronic(stretch Seconds) *Chronic {
+	for first := stretch.First; first < stretch.Next; first += PeriodSeconds {
+		if !b.Restless(Seconds{First: first, Next: first + PeriodSeconds}) {
+			return nil
+		}
+	}
+	c := b.in(stretch)
+	if stat.Percent(c.RoomsHit, c.Rooms) < convictPercent || c.Permille < chronicPermille {
+		return nil
+	}
+	return &c
+}
+
+// Restless reports whether bouts began in a third of the rooms in some seconds.
+func (b *Bouts) Restless(period Seconds) bool {
+	c := b.in(period)
+	return c.Bouts >= leastPeriodBouts && 3*c.RoomsHit >= c.Rooms
+}
+
+// in sums up the bouts that began in some seconds. A room counts if it reported on a third of them.
+func (b *Bouts) in(seconds Seconds) Chronic {
+	c := Chronic{Seconds: seconds}
+	var lengths, shares []int64
+	for r, room := range b.rooms {
+		counts := room.Within(seconds).Counts
+		if 3*len(counts) < seconds.Len() {
+			continue
+		}
+		bouts := 0
+		for _, one := range b.byRoom[r] {
+			if began := room.First + int64(one.first); seconds.First <= began && began < seconds.Next {
+				bouts, lengths = bouts+1, append(lengths, int64(one.next-one.first))
+			}
+		}
+		people := peopleIn(counts)
+		c.Add(Result{Rooms: 1, RoomsHit: min(1, bouts), Compared: people, Affected: min(people, bouts)})
+		c.Bouts, shares = c.Bouts+bouts, append(shares, troubledPermille(counts))
+	}
+	if slices.Sort(lengths); len(lengths) > 0 {
+		c.LongBout = lengths[len(lengths)*9/10]
+	}
+	c.Permille = stat.Median(shares)
+	return c
+}
+
+// troubledPermille returns for what share of the time a room's people were in trouble of their own.
+func troubledPermille(counts []Counts) int64 {
+	var troubled, all int
+	for _, c := range counts {
+		troubled, all = troubled+troubledApart(c), all+c.Total()
+	}
+	return int64(1000 * troubled / max(1, all))
+}
+
+// CompareRates returns the control of a relay's chronic stretch, from the totals and pieces of its seconds.
+func (c *Chronic) CompareRates(relay string, tallies []Tally) Control {
+	own, others := make([]Counts, c.Seconds.Len()), make([]Counts, c.Seconds.Len())
+	for _, total := range AddUp(tallies, c.Seconds) {
+		if total.Room == TotalID(relay) {
+			AddCounts(own, total.Counts)
+		} else {
+			AddCounts(others, total.Counts)
+		}
+	}
+	here, there := rateOf(own), rateOf(others)
+	switch {
+	case int64(c.Bouts)*there.rooms < leastControlBouts*here.rooms, here.singled == 0:
+		return Uncontrolled
+	case here.singled >= convictRatio*there.singled:
+		return Confined
+	case here.singled >= doubtRatio*there.singled:
+		return Echoed
+	}
+	return Widespread
+}
+
+// rate is how a total fared in a stretch: its rooms in shareUnits, and the millionths of them that were hit beside spared neighbours.
+type rate struct{ rooms, singled int64 }
+
+// rateOf takes the median period's, so that one fault which passes does not count.
+func rateOf(total []Counts) (r rate) {
+	var shares []int64
+	for period := range slices.Chunk(total, (len(total)+2)/3) {
+		var sum Counts
+		for _, c := range period {
+			sum.Add(c)
+		}
+		if all := int64(sum.Total()); all > 0 {
+			r.rooms, shares = max(r.rooms, all/int64(len(period))), append(shares, 1_000_000*int64(sum[besideSpared])/all)
+		}
+	}
+	r.singled = stat.Median(shares)
+	return r
+}

@@ -1,0 +1,186 @@
+package rules
+
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/diagnosis/relayvote"
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/window"
+)
+
+// The tables clear a relay whose other people were spared in an episode's seconds. That takes it that a relay fails people together.
+// One that fails them one at a time leaves the marks of a private fault in each episode, and shows only in a survey of some minutes.
+// A survey costs rounds, so it is asked last, and only if what has been read already gives a reason.
+
+const (
+	// unsettledPercent of a room's viewers on a relay in trouble at about one time are twice as many as have trouble of their own.
+	unsettledPercent = 2 * privatePercent
+	// From tellingWitnesses on a relay, the room itself shows whether its people are hit in turn, or always the same few.
+	tellingWitnesses = 10
+	// A chronic fault reaches inTurnPercent of the people in under a minute.
+	inTurnPercent = 40
+	// An episode is one of a relay's bouts if it is up to boutTailMs longer than their longer ones. Up to twice as long, it may be two in a row.
+	boutTailMs = 2000
+)
+
+// heedSurveys decides again where a person's own line is blamed or suspected, and their relay may be failing people one at a time.
+func (q *evaluation) heedSurveys(findings []*finding) error {
+	if q.further.everyRelay == nil || q.Person == "" {
+		return nil // a room's shared episodes are those that hit people together
+	}
+	findings = slices.DeleteFunc(slices.Clone(findings), func(f *finding) bool {
+		worthASurvey := f.restsOnOwnLine() && (mayBeOneOfManyBouts(f.facts) || viewerNeverConnected(f.facts))
+		return !worthASurvey
+	})
+	if len(findings) == 0 {
+		return nil
+	}
+	var subjects []subject
+	for _, f := range findings {
+		subjects = want(subjects, f.facts.subject(f.facts.Link.Relay))
+	}
+	questions := q.questionsOn(subjects)
+	surveys, err := q.further.everyRelay.Survey(questions...)
+	if err != nil {
+		return err
+	}
+	var chronic []chronicFinding
+	for _, f := range findings {
+		at := slices.Index(subjects, f.facts.subject(f.facts.Link.Relay))
+		switch s := &surveys[at]; {
+		case viewerNeverConnected(f.facts):
+			found, err := q.judgeNewcomers(questions[at], s.Newcomers, viewersDownlink(f.facts))
+			if err != nil {
+				return err
+			}
+			if found.branch != "" {
+				f.result = found
+			}
+		case s.Chronic != nil && s.Chronic.Control != relayvote.Widespread && f.facts.fitsBouts(s.Chronic, 2):
+			chronic = append(chronic, chronicFinding{finding: f, Chronic: s.Chronic})
+		}
+	}
+	return q.heedChronic(chronic)
+}
+
+// restsOnOwnLine reports whether the fault is put between a person and their relay, and is not known to be on the relay's side.
+func (f *finding) restsOnOwnLine() bool {
+	t := f.facts
+	if t.Link.Relay == "" || t.control(t.Link.Relay) == relayvote.Widespread {
+		return false
+	}
+	if f.Side != verdict.Inconclusive {
+		return f.Cause == verdict.Downlink && t.Viewer != nil
+	}
+	// Where the viewer is the only witness, a sender is suspected too, though their own account is clean.
+	elsewhere := func(b verdict.Blame) bool {
+		return b != viewersRelay(t) && b != viewersDownlink(t) && (b != sendersUplink(t) || !senderClean(t))
+	}
+	return slices.Contains(f.suspects, viewersRelay(t)) && !slices.ContainsFunc(f.suspects, elsewhere)
+}
+
+// mayBeOneOfManyBouts: the viewer's episode is short, and many on their relay had short trouble at about that time, in this room or in others.
+func mayBeOneOfManyBouts(f *facts) bool {
+	if f.Span.Length() > relayvote.LongestBoutSeconds*1000 {
+		return false
+	}
+	// This room is one of those with a bout.
+	if rooms := f.further.rooms[f.subject(f.Link.Relay)]; rooms != nil && rooms.Rooms+1 >= relayvote.LeastChronicRooms {
+		return rooms.WithBouts > 0 && 2*(rooms.WithBouts+1) >= rooms.Rooms+1
+	}
+	// Those who were hit together with the viewer are no sign, as they may share a line.
+	fates := f.fates(f.From, on(f.Link.Relay))
+	apart := votes{fates[window.Partly] + fates[window.Later] + fates[window.Already], fates[window.Clean]}
+	return apart.hit+apart.spared >= tellingWitnesses && apart.atLeast(unsettledPercent)
+}
+
+// fitsBouts reports whether the episode is no longer than so many of a relay's bouts. A far longer one has a cause of its own.
+func (f *facts) fitsBouts(c *relayvote.Chronic, bouts int64) bool {
+	return f.Span.Length() <= bouts*c.LongBout*1000+boutTailMs
+}
+
+// chronicFinding is an episode in a chronic stretch of the viewer's relay.
+type chronicFinding struct {
+	*finding
+	*relayvote.Chronic
+	// throughout has how the room's other viewers fared in the middle of the stretch, if they are enough to tell.
+	throughout *episode.Group
+}
+
+// heedChronic blames the relay if its trouble is spread over many rooms or many people, and the other relays are far better.
+// Votes name nobody, so a few bad links in a large room leave the same. That room's own witnesses are therefore asked too.
+func (q *evaluation) heedChronic(findings []chronicFinding) error {
+	var probes []*episode.Group
+	for i := range findings {
+		f := &findings[i]
+		if peers := f.facts.peers(); peers.hit+peers.spared >= tellingWitnesses {
+			middle := f.Seconds.Span().From + f.Seconds.Span().Length()/2
+			f.throughout = q.Throughout(f.group, clock.Span{From: middle - episode.ProbeMs/2, To: middle + episode.ProbeMs/2})
+			probes = append(probes, f.throughout)
+		}
+	}
+	if err := q.Compare(probes, nil, nil); err != nil {
+		return err
+	}
+	for _, f := range findings {
+		if f.hitInTurn() {
+			f.result = f.judge()
+		}
+	}
+	return nil
+}
+
+func (f *chronicFinding) judge() result {
+	found := result{branch: "relay-chronic"}
+	switch {
+	case f.Control == relayvote.Uncontrolled:
+		found.rule = ruleChronicUncontrolled
+	case f.Control != relayvote.Confined:
+		found.rule = ruleChronicElsewhere
+	case !f.facts.fitsBouts(f.Chronic, 1):
+		found.rule = ruleLongerThanBouts
+	default:
+		found.Blame, found.rule = viewersRelay(f.facts), ruleChronic
+		return found
+	}
+	found.Blame, found.suspects = either(viewersRelay, viewersDownlink)(f.facts)
+	return found
+}
+
+// hitInTurn reports whether many of the room's viewers on the relay lost the sender at some time or, if they are few, whether several rooms had bouts.
+func (f *chronicFinding) hitInTurn() bool {
+	if f.throughout == nil {
+		return f.RoomsHit >= relayvote.LeastChronicRooms
+	}
+	var all votes
+	for _, o := range f.throughout.Answer.Outcomes {
+		if o.From == f.facts.From && o.Relay == f.facts.Link.Relay {
+			all = all.plus(votes{hitIn(&o) + o.Classes[window.Partly], o.Classes[window.Clean] + o.Classes[window.Grazed]})
+		}
+	}
+	return all.atLeast(inTurnPercent)
+}
+
+var (
+	ruleChronic = rule{
+		name:     "relay-chronic",
+		sentence: "Relay {relay}: {audience} lost {whose} {media}, and the people on {relay} were hit like that again and again, each at moments of their own, far more often than those on other relays.",
+	}
+	ruleChronicElsewhere = rule{
+		name:     ruleEchoed.name,
+		sentence: "Inconclusive: either {suspects}, because the viewers on {here} lost audio or video again and again, and those on other relays did so too, though less often.",
+		missing:  ruleEchoed.missing,
+	}
+	ruleLongerThanBouts = rule{
+		name:     ruleOwnLinkToo.name,
+		sentence: "Inconclusive: either {suspects}, because the viewers on {here} lost audio or video again and again, but each time for less long than this.",
+		missing:  ruleOwnLinkToo.missing,
+	}
+	ruleChronicUncontrolled = rule{
+		name:     ruleNoControl.name,
+		sentence: "Inconclusive: either {suspects}, because the viewers on {here} lost audio or video again and again, and the other relays have too few viewers to compare.",
+		missing:  ruleNoControl.missing,
+	}
+)

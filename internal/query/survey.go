@@ -1,0 +1,108 @@
+package query
+
+import (
+	"cmp"
+	"context"
+
+	"example.com/freezeframe/internal/diagnosis/incident"
+	"example.com/freezeframe/internal/diagnosis/relayvote"
+	"example.com/freezeframe/internal/lane/clock"
+)
+
+// Survey reads each relay's own rooms, and then the other relays' totals for those that are chronic.
+func (o *others) Survey(questions ...relayvote.Question) ([]relayvote.Survey, error) {
+	wantOf := func(q relayvote.Question) relayvote.Want {
+		return relayvote.Want{Relay: q.Relay, Seconds: q.Surveyed(o.reads)}
+	}
+	for _, q := range questions {
+		o.surveyed = append(o.surveyed, wantOf(q))
+	}
+	surveys, err := consult(o, questions, relayvote.SurveyOf, wantOf)
+	if err != nil {
+		return nil, err
+	}
+	var stretches []relayvote.Question
+	for i, s := range surveys {
+		if s.Chronic != nil {
+			stretches = append(stretches, stretchOf(questions[i].Relay, s.Chronic))
+		}
+	}
+	if err := o.fetch(stretches, totalsOver); err != nil {
+		return nil, err
+	}
+	for i, s := range surveys {
+		if s.Chronic != nil {
+			s.Chronic.Control = o.compareRates(questions[i].Relay, s.Chronic)
+		}
+	}
+	return surveys, nil
+}
+
+func stretchOf(relay string, c *relayvote.Chronic) relayvote.Question {
+	return relayvote.Question{Relay: relay, Episode: c.Seconds.Span()}
+}
+
+func totalsOver(stretch relayvote.Question) relayvote.Want {
+	return relayvote.Want{Relay: relayvote.AllRelays, About: stretch.Relay, Seconds: relayvote.SecondsOver(stretch.Episode)}
+}
+
+// compareRates returns the control of a chronic stretch whose totals have been fetched.
+func (o *others) compareRates(relay string, c *relayvote.Chronic) relayvote.Control {
+	if o.gap != nil {
+		return relayvote.Uncontrolled // the rooms that are out of reach may have had the same trouble
+	}
+	stretch := stretchOf(relay, c)
+	return heedChanges(o, stretch, totalsOver(stretch), func(_ relayvote.Question, _ relayvote.Seconds, totals []relayvote.Tally) relayvote.Control {
+		return c.CompareRates(relay, totals)
+	})
+}
+
+// chronicParts returns the part of a chronic fault in a relay's slice, if there is one.
+// Such a fault's first slices show it only together with later ones. If it may wait, the judgement reads those too.
+func (q *inquest) chronicParts(ctx context.Context, c incident.Case, mayWait bool) (incident.Parts, error) {
+	restless := func(table *relayvote.Table) bool { return table != nil && incident.Restless(c, table) }
+	if !restless(q.votes.table) && !restless(q.votes.asFirstClosed) {
+		return nil, nil
+	}
+	votes, chronic, err := q.chronicOver(ctx, c, 0)
+	if err == nil && chronic == nil && mayWait {
+		votes, chronic, err = q.chronicOver(ctx, c, incident.ChronicMs)
+	}
+	if err != nil || chronic == nil {
+		return nil, err
+	}
+	o := q.othersFor(ctx, votes.span.Widen(0, relayvote.GuardMs))
+	chronic.Seconds = chronic.Seconds.Intersect(votes.table.Seconds)
+	err = o.fetch([]relayvote.Question{stretchOf(c.Relay, chronic)}, totalsOver)
+	if err = cmp.Or(err, o.gap); err != nil {
+		return nil, err
+	}
+	control := o.compareRates(c.Relay, chronic)
+	q.restOnOthers(o, o.status())
+	if control != relayvote.Confined {
+		return nil, nil
+	}
+	return incident.Parts{incident.ChronicPart(c, votes.table, chronic)}, nil
+}
+
+// chronicOver looks for a chronic stretch that takes in a slice, and ends up to so many ms after it.
+func (q *inquest) chronicOver(ctx context.Context, c incident.Case, aheadMs int64) (*relayVotes, *relayvote.Chronic, error) {
+	within := c.Span().Widen(incident.ChronicMs, aheadMs)
+	// A bout counts once it has ended.
+	reads := clock.Span{From: within.From, To: within.To + relayAfter}
+	question := VotesQuestion{Until: reads.To + relayvote.GuardMs, Passive: !q.mayClose}
+	votes, err := q.readVotes(ctx, c.Relay, reads, question)
+	if err != nil {
+		return nil, nil, err
+	}
+	find := func(table *relayvote.Table) *relayvote.Chronic {
+		return incident.ChronicOver(c, table, relayvote.SecondsOver(within))
+	}
+	chronic := find(votes.table)
+	status := votes.status(question, func(first *relayvote.Table) bool {
+		was := find(first)
+		return (was == nil) != (chronic == nil) || was != nil && was.Result != chronic.Result
+	})
+	q.rest(incident.Evidence{Subject: c.Subject, Span: reads}, status)
+	return votes, chronic, nil
+}
