@@ -173,5 +173,5 @@ func outOfReach(err error, shard uint32) error {
 	if !outOfOrder(err) {
 		return err
 	}
-	return apierr.New(apierr.Unavailable, "part of the room is out of reach: no copy of shard %d answered in time (%v)", shard, err)
+	return apierr.New(apierr.Unavailable, "part of the data is out of reach: no copy of shard %d answered in time (%v)", shard, err)
 }

@@ -342,7 +342,7 @@ paths:
       security: [{shareToken: []}]
       responses:
         "200":
-          description: The view as it was issued. It has no id or name but the customer's own name. Where `reports` is below `expected`, some people's reports were missing then. A view made before 4.0.0 has neither.
+          description: The view as it was issued. It has no id or name but the customer's own name. Where `reports` is below `expected`, some people's reports were missing then. A view made before 4.0.0 has neither, and one made before 5.0.0 lacks `own_reports`, `stays` and `uploads`.
           content:
             application/json:
               schema:
@@ -369,6 +369,22 @@ paths:
                       estimated: {type: boolean}
                       reports: {$ref: "#/components/schemas/Counts"}
                       expected: {$ref: "#/components/schemas/Counts"}
+                      own_reports: {$ref: "#/components/schemas/Counts"}
+                      stays:
+                        description: Their own, as far as they touch the view.
+                        type: array
+                        items: {type: object, required: [joined_at], properties: {joined_at: {$ref: "#/components/schemas/Time"}, left_at: {$ref: "#/components/schemas/Time"}}}
+                      uploads:
+                        description: One for each of their sessions that sent a track.
+                        type: array
+                        items:
+                          type: object
+                          required: [reports, uplink_kbps, packets, lost]
+                          properties:
+                            reports: {$ref: "#/components/schemas/Counts"}
+                            uplink_kbps: {$ref: "#/components/schemas/Numbers"}
+                            packets: {$ref: "#/components/schemas/Numbers"}
+                            lost: {$ref: "#/components/schemas/Numbers"}
         default: {$ref: "#/components/responses/Error"}
   /v1/rooms/{room}/extent:
     get:

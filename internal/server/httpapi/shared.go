@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -52,6 +53,38 @@ type customerView struct {
 	// Where Reports is below Expected, the people who were hit may be just those who are not counted.
 	Reports  []int `json:"reports"`
 	Expected []int `json:"expected"`
+	// Their own reports and stays tell a step whose reports are missing from one in which they watched nothing.
+	OwnReports []int            `json:"own_reports"`
+	Stays      []customerStay   `json:"stays"`
+	Uploads    []customerUpload `json:"uploads"`
+}
+
+type customerStay struct {
+	Joined int64 `json:"joined_at"`
+	Left   int64 `json:"left_at,omitzero"`
+}
+
+// customerUpload is what one of their sessions sent.
+type customerUpload struct {
+	Reports []int        `json:"reports"`
+	Kbps    []report.Num `json:"uplink_kbps"`
+	Packets []report.Num `json:"packets"`
+	Lost    []report.Num `json:"lost"`
+}
+
+func (view *customerView) setOwn(p *timeline.Person) {
+	view.LostMs, view.OwnReports = p.LostMs, p.Reports
+	for _, stay := range p.Stays {
+		inView := stay.Joined < view.To && (stay.Left == 0 || stay.Left > view.From)
+		if inView {
+			view.Stays = append(view.Stays, customerStay{stay.Joined, stay.Left})
+		}
+	}
+	for _, session := range p.Sessions {
+		if slices.ContainsFunc(session.Packets, report.Num.Known) {
+			view.Uploads = append(view.Uploads, customerUpload{session.Reports, session.Kbps, session.Packets, session.Lost})
+		}
+	}
 }
 
 // share judges the ticket and keeps a customer's view of it. Like issue, it takes no verdict from the caller.
@@ -100,12 +133,14 @@ func (s *Server) customerView(ctx context.Context, v *verdict.Verdict) (*custome
 	if err != nil {
 		return nil, err
 	}
-	return &customerView{
+	view := &customerView{
 		Version: noteVersion, Name: v.Reading.Name, Asked: asked, Side: v.Side, Status: v.Status, Reply: v.Reply,
 		Start: v.Start, End: v.End, Affected: v.Affected, Compared: v.Compared,
-		Grid: t.Grid, LostMs: t.Person.LostMs, Watching: t.Everyone.Watching, Hit: t.Everyone.Hit, Estimated: t.Estimated,
+		Grid: t.Grid, Watching: t.Everyone.Watching, Hit: t.Everyone.Hit, Estimated: t.Estimated,
 		Reports: t.Reports, Expected: t.Expected,
-	}, nil
+	}
+	view.setOwn(t.Person)
+	return view, nil
 }
 
 // shared shows a customer's view to whoever has its link. It reads one note, so a link that leaks cannot make the cluster judge.

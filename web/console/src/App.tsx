@@ -51,7 +51,7 @@ function Console() {
             <h1>Signing out</h1>
             <Refused
               {...signingOut}
-              effect="The console stays locked in this browser. The sign-in itself ends once the server answers, so leave this tab open."
+              effect="The console stays locked in this browser, at every port of this host. The sign-in itself ends once the server answers, so leave this tab open."
             />
           </section>
         )}

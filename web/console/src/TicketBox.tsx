@@ -9,7 +9,12 @@ const zoneKey = "freezeframe.zone";
 /** usualZone is for an address that names none. A choice lasts as long as the tab: the next customer may be elsewhere. */
 export const usualZone = () => sessionStorage.getItem(zoneKey) ?? Intl.DateTimeFormat().resolvedOptions().timeZone;
 export const keepZone = (zone: string) => sessionStorage.setItem(zoneKey, zone);
-export const forgetZone = () => sessionStorage.removeItem(zoneKey);
+/** A ticket that is being typed as the sign-in ends waits here for the next one. */
+const draftKey = "freezeframe.draft";
+export const forgetTab = () => [zoneKey, draftKey].forEach((key) => sessionStorage.removeItem(key));
+
+/** Typing a zone's name chooses each zone that matches on the way, so the ticket is asked again only once the choice has stood this long. */
+const zoneSettleMs = 700;
 
 interface Props {
   ticket: Ticket;
@@ -25,11 +30,14 @@ export function TicketBox({ ticket: { q: text = "", at }, visit, zone, onZone, o
   const [pasted, setPasted] = useState(false);
   // The time at which the text in the box was written, if that need not be now.
   const [written, setWritten] = useState<number>();
+  // The agent is told if a new text has cost that time.
+  const [undated, setUndated] = useState(false);
   // The text that was last given a time. Edits are held against it, so that small ones add up and can be undone.
   const dated = useRef<{ text: string; at?: number | undefined }>({ text });
   const date = (when?: number) => {
     dated.current = { text: box.current?.value ?? "", at: when };
     setWritten(when);
+    setUndated(false);
   };
   const clock = useMemo(() => new Clock(zone), [zone]);
   const measure = () => setPasted(isPasted(box.current?.value ?? ""));
@@ -45,6 +53,18 @@ export function TicketBox({ ticket: { q: text = "", at }, visit, zone, onZone, o
     shown.current = text;
     measure();
   }, [text, at, visit]);
+  useLayoutEffect(() => {
+    const area = box.current;
+    if (!area) return;
+    area.value = sessionStorage.getItem(draftKey) ?? area.value;
+    sessionStorage.removeItem(draftKey);
+    measure();
+    return () => {
+      if (area.value.trim() !== shown.current) sessionStorage.setItem(draftKey, area.value);
+    };
+  }, []);
+  const zoneTimer = useRef<number | undefined>(undefined);
+  useLayoutEffect(() => () => clearTimeout(zoneTimer.current), [visit]);
   useEffect(() => {
     const focusOnSlash = (event: KeyboardEvent) => {
       if (event.key !== "/" || (event.target as Element).matches("input, select, textarea")) return;
@@ -76,8 +96,11 @@ export function TicketBox({ ticket: { q: text = "", at }, visit, zone, onZone, o
         onInput={(event) => {
           const { value } = event.currentTarget;
           measure();
-          if (value === "" || bringsTicket(event, value)) date(undefined);
-          else setWritten(mends(dated.current.text, value) ? dated.current.at : undefined);
+          const isNew = value === "" || bringsTicket(event, value);
+          const kept = !isNew && mends(dated.current.text, value) ? dated.current.at : undefined;
+          if (isNew) date(undefined);
+          setWritten(kept);
+          setUndated(value !== "" && kept === undefined && (undated || written !== undefined));
         }}
         onKeyDown={(event) => {
           if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
@@ -97,7 +120,9 @@ export function TicketBox({ ticket: { q: text = "", at }, visit, zone, onZone, o
           value={zone}
           onChange={({ currentTarget: { value } }) => {
             onZone(value);
-            if (text) ask(value, written ?? (box.current?.value.trim() === text ? at : undefined));
+            const when = written ?? (box.current?.value.trim() === text ? at : undefined);
+            clearTimeout(zoneTimer.current);
+            if (text) zoneTimer.current = window.setTimeout(() => ask(value, when), zoneSettleMs);
           }}
         >
           {zones.map((name) => (
@@ -114,6 +139,11 @@ export function TicketBox({ ticket: { q: text = "", at }, visit, zone, onZone, o
               onInput={({ currentTarget: { value } }) => value && date(clock.fromField(value))}
             />
           </label>
+        )}
+        {undated && (
+          <p class="written" role="status">
+            This looks like another ticket, so it counts from now.
+          </p>
         )}
       </div>
     </form>

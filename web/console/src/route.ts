@@ -37,7 +37,7 @@ type Page =
   | ({ page: "verdict"; tz: string; moved?: string | undefined; early?: string | undefined } & Ticket & Question)
   | { page: "issued"; room: string; id: string; tz: string }
   | ({ page: "room"; room: string; tz: string } & Partial<Span>)
-  | ({ page: "summary"; summary: string; tz: string } & Partial<Span>)
+  | { page: "summary"; summary: string; tz: string; from?: number | undefined; to?: number | undefined }
   | { page: "incident"; incident: string; tz: string }
   | ({ page: "relay"; relay: string; tz: string } & Partial<Span>)
   | { page: "person"; participant: string; tz: string };
@@ -68,7 +68,9 @@ export function parseRoute(fragment: string): Route {
     };
   if (q) return { page: "ask", ...ticket, q, ...zones, participant };
   if (room) return { page: "room", room, ...zones, ...span };
-  if (summary) return { page: "summary", summary, ...zones, ...span };
+  // A summary may leave one end to the room.
+  const ends = from >= to ? {} : { ...(from && { from }), ...(to && { to }) };
+  if (summary) return { page: "summary", summary, ...zones, ...ends };
   if (incident) return { page: "incident", incident, ...zones };
   if (relay) return { page: "relay", relay, ...zones, ...span };
   return participant ? { page: "person", participant, ...zones } : { page: "home", tz: fields.tz };

@@ -1,20 +1,26 @@
-import { useCallback, useEffect, useState } from "preact/hooks";
+import { useCallback, useEffect, useLayoutEffect, useState } from "preact/hooks";
 import { dropHistory, outdateHistory } from "./address";
 import { signIn } from "./api/request";
 import type { SignInState } from "./api/types";
 import { useLoad } from "./api/useLoad";
 import { forgetLink, fromProvider, sessionURL } from "./SignIn";
-import { forgetZone } from "./TicketBox";
+import { forgetTab } from "./TicketBox";
 
 /** The tabs of one console share its cookie, so none may go on showing a verdict, or a name, after another has signed out or in. */
 const otherTabs = new BroadcastChannel(`freezeframe ${location.pathname}`);
 type News = SignInState | "leaving";
 
 /**
- * Only the server can take the cookie away, and it may be down when the agent leaves. This key stays in the browser
- * until it has, and no tab shows anything meanwhile, also after a reload.
+ * Only a server can take the sign-in's cookie away, and this page's may be down when the agent leaves. A second cookie stays
+ * until one has, and no tab shows anything meanwhile, also after a reload. Like the first, it reaches every port of this host.
  */
-const leavingKey = `freezeframe leaving ${location.pathname}`;
+const leavingCookie = "freezeframe_leaving=1";
+/** This outlasts any sign-in. */
+const leavingSeconds = 30 * 86_400;
+const isLeaving = () => document.cookie.split("; ").includes(leavingCookie);
+function markLeaving(leaving: boolean) {
+  document.cookie = `${leavingCookie}; Path=/; SameSite=Strict; Max-Age=${leaving ? leavingSeconds : 0}`;
+}
 /** The other tabs leave the request to the one in which Sign out was pressed, unless that takes this long. */
 const otherTabWaitMs = 5000;
 /** Nodes on one host share the cookie, but a tab at another port hears nothing on the channel. So each tab asks this often. */
@@ -24,13 +30,14 @@ const recheckMs = 5000;
 export function useSession() {
   const [changed, setChanged] = useState<SignInState>();
   const [expired, setExpired] = useState(false);
-  const [leaving, setLeaving] = useState(() => (localStorage.getItem(leavingKey) ? { waitMs: 0 } : undefined));
+  const [leaving, setLeaving] = useState(() => (isLeaving() ? { waitMs: 0 } : undefined));
   const first = useLoad<SignInState>(changed || leaving ? undefined : sessionURL);
   const signingOut = useLoad<SignInState>(leaving && sessionURL, {
     urgent: true,
     gather: async (ask) => {
       await new Promise((resolve) => setTimeout(resolve, leaving?.waitMs));
-      const next = await ask<SignInState>(sessionURL, { method: "DELETE" });
+      // A tab at another port may have ended the sign-in meanwhile, and the next agent's must stay.
+      const next = await ask<SignInState>(sessionURL, { method: isLeaving() ? "DELETE" : "GET" });
       change(next);
       return next;
     },
@@ -41,6 +48,7 @@ export function useSession() {
     urgent: true,
     refreshMs: () => recheckMs,
     gather: async (ask) => {
+      if (isLeaving()) signOut();
       const now = await ask<SignInState>(sessionURL);
       if (!now.signed_in) setExpired(true);
       return now;
@@ -48,11 +56,6 @@ export function useSession() {
   });
 
   const hear = useCallback((news: News, waitMs = 0) => {
-    if (news === "leaving") {
-      void dropHistory();
-      forgetLink();
-      forgetZone();
-    }
     setLeaving(news === "leaving" ? { waitMs } : undefined);
     setChanged(news === "leaving" ? undefined : news);
     setExpired(false);
@@ -62,15 +65,22 @@ export function useSession() {
     otherTabs.postMessage(news);
   };
   const change = (next: SignInState) => {
-    localStorage.removeItem(leavingKey);
+    markLeaving(false);
     tell(next);
   };
   const signOut = () => {
-    localStorage.setItem(leavingKey, "1");
-    outdateHistory();
+    markLeaving(true);
     tell("leaving");
   };
 
+  // This runs once the ticket box has gone, and has put its draft by. A page that opens on another port's sign-out has a history too.
+  useLayoutEffect(() => {
+    if (!leaving) return;
+    outdateHistory();
+    void dropHistory();
+    forgetLink();
+    forgetTab();
+  }, [leaving]);
   useEffect(() => {
     const expire = () => setExpired(true);
     signIn.addEventListener("expired", expire);

@@ -55,10 +55,17 @@ export function fold(text: string): string {
   return unaccented.replace(/[^ -~]/g, (letter) => plainLetters[letter] ?? letter);
 }
 
-/** blameInBrief fits beside a row of the timeline. */
-export function blameInBrief(blame: Blame): string {
-  if (blame.side === "relay") return relayName(blame.culprit ?? "");
-  return blame.side === "sender" ? `Sender's ${blame.cause === "device" ? "device" : "link"}` : blameInWords(blame);
+/** blamesInBrief fits beside a row of the timeline. Senders are named only if there are several. */
+export function blamesInBrief(blames: Blame[], senders: Someone[]): string {
+  const several = blames.filter(({ side }) => side === "sender").length > 1;
+  const inBrief = (blame: Blame) => {
+    const { side, cause, culprit = "" } = blame;
+    if (side === "relay") return relayName(culprit);
+    if (side !== "sender") return blameInWords(blame);
+    const sender = senders.find(({ participant }) => participant === culprit) ?? { participant: culprit };
+    return `${several ? nameOf(sender) : "Sender"}'s ${cause === "device" ? "device" : "link"}`;
+  };
+  return blames.map(inBrief).join(", ");
 }
 
 export const faultOf = ({ tag = "", value = "" }: { tag?: string; value?: string }) =>

@@ -131,6 +131,18 @@ test("a summary of part of a long room says so, and leads to the rest", async (t
   await shows(agent.region("Summary"), /People hit\s*5/);
 });
 
+test("a summary of a room that met on two days leads to the first meeting", async (t) => {
+  const people = [host, ...crowd(5)];
+  await play({ id: "two-days", people, opensAt: -24 * 3600, uplink: [40, 48] });
+  await play({ id: "two-days", people });
+  const agent = await signedIn(t, `${cluster.url}/#summary=two-days`);
+  await agent.page.getByRole("link", { name: "Sum up the time before" }).click();
+  await shows(agent.region("Summary"), /People\s*0/);
+  await agent.page.getByRole("link", { name: "Sum up its first hours" }).click();
+  await shows(agent.region("Summary"), /People hit\s*5/, "Sum up the time after");
+  await agent.reviewNarrow("first-hours");
+});
+
 test("an episode inside a worse one opens its own verdict, and leaves the worse one final", async (t) => {
   const people = [host, { name: "Mateo Sato" }, ...crowd(8)];
   await (await play({ id: "inside", people, uplink: [30, 60], secondUplink: [42, 48] })).settled();
@@ -155,18 +167,22 @@ test("a room's pages say which losses came during a cohort's fault", async (t) =
   const agent = await signedIn(t);
   const { page } = agent;
   const fault = { id: "c-1", side: "cohort", tag: "network", value: "AS3320", start: at(20), end: at(26) };
-  await page.route("**/v1/incidents?side=cohort*", (route) => route.fulfill({ json: { incidents: [fault] } }));
+  const spared = { ...fault, id: "c-2", start: at(40), end: at(46) };
+  await page.route("**/v1/incidents?side=cohort*", (route) => route.fulfill({ json: { incidents: [fault, spared] } }));
+  for (const [id, room] of Object.entries({ "c-1": "8803", "c-2": "elsewhere" })) {
+    const body = `room,participant,seconds_lost,status\n${room},u-1,6.0,final\n`;
+    await page.route(`**/${id}/affected.csv`, (route) => route.fulfill({ body }));
+  }
   await shows(agent.region("How to ask"), "Whose side");
   await page.goto(`${cluster.url}/#room=8803`);
   const rows = agent.region("Viewers' own episodes").locator("li");
   await shows(rows, "Anna, during a fault of network AS3320");
   assert.deepEqual([await rows.count(), await rows.filter({ hasText: "AS3320" }).count()], [3, 1]);
   await page.getByRole("link", { name: "how the event went" }).click();
-  await shows(
-    agent.region("Where the time went"),
-    "There was a fault of network AS3320",
-    "Of its 1 session here, 1 lost",
-  );
+  // Anna lost 12 s in all, and the second fault spared this room.
+  const notices = agent.region("Where the time went").locator(".notice");
+  await shows(notices, "A fault of network AS3320", /cost 1 person here 6 s\.$/);
+  assert.equal(await notices.count(), 1);
   await agent.review("summary-with-a-cohort");
 });
 

@@ -130,6 +130,10 @@ test("older stays are added to the newer ones", async (t) => {
   await agent.button("Show older stays").click();
   await shows(agent.region("Stays"), "Room day-13", "Room daily");
   await eventually(async () => assert.equal(await agent.button("Show older stays").count(), 0));
+  await agent.page.getByRole("link", { name: "Room day-13" }).click();
+  await shows(agent.headline(), "Room day-13");
+  await agent.page.goBack();
+  await shows(agent.region("Stays"), "Room day-13", "Room daily");
 });
 
 test("a room's chart never folds away the sender who is at fault", async (t) => {

@@ -118,7 +118,7 @@ test("Sign out clears every tab at once while the page's node is down, and ends 
   // The cookie still holds, and must not let the next agent in. It is ended even if nobody looks at the tab.
   await first.page.reload();
   await shows(first.page.getByRole("alert"), "stays locked");
-  assert.equal((await context.cookies()).length, 1);
+  assert((await context.cookies()).some(({ name }) => name === "freezeframe_console"));
   await first.page.evaluate(`Object.defineProperty(document, "hidden", { value: true }) && undefined`);
   await context.unrouteAll();
   await shows(first.headline(), "Sign in");

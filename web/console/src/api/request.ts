@@ -1,15 +1,17 @@
-import type { Choice, Someone } from "./types";
+import type { Candidate, Choice } from "./types";
 
 /** Longer than the server's longest patience, so it only ends a request whose connection is dead. */
 const answerWaitMs = 20_000;
 
 /** Detail is what a refused ticket may mean. */
 interface Detail {
-  candidates?: Someone[];
-  suggestions?: Someone[];
+  candidates?: Candidate[];
+  suggestions?: Candidate[];
   choices?: Choice[];
   /** Set if the ticket is no more than this room's id. */
   room?: string;
+  /** Reports that may settle the question can still come. */
+  provisional?: boolean;
 }
 
 /** Refusal is the server's reason for giving no answer, or the lack of one. */
@@ -25,7 +27,7 @@ export class Refusal extends Error {
   }
 
   /** The people that an ambiguous name fits, or the near misses of an unknown one. */
-  get people(): Someone[] {
+  get people(): Candidate[] {
     return this.detail.candidates ?? this.detail.suggestions ?? [];
   }
 
@@ -65,7 +67,7 @@ interface ErrorBody {
 async function refusalOf(response: Response): Promise<Refusal> {
   // A proxy in between answers in its own form.
   const { error } = (await response.json().catch(() => ({}))) as ErrorBody;
-  const passing = [429, 502, 503, 504].includes(response.status);
+  const passing = [429, 502, 503, 504].includes(response.status) || error?.provisional;
   return new Refusal(
     error?.code ?? "unreachable",
     error?.message ?? `The server answered with status ${response.status}.`,

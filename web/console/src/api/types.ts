@@ -20,6 +20,12 @@ export interface Someone {
   role?: string;
 }
 
+/** Candidate is somebody whom a ticket may mean. Their latest stay tells namesakes apart. */
+export interface Candidate extends Someone {
+  room?: string;
+  last_seen?: number;
+}
+
 export type Side = "sender" | "relay" | "viewer" | "none" | "inconclusive";
 export type Status = "provisional" | "final" | "revised";
 export type PartState = "faulty" | "suspect" | "cleared" | "unknown";
@@ -67,6 +73,22 @@ export interface Episode {
   end: number;
   lost_ms: number;
   blame?: Blame;
+  cohort?: Cohort;
+}
+
+export interface Cohort {
+  tag: string;
+  value: string;
+  affected: number;
+  compared: number;
+  rooms: number;
+  status: Status;
+}
+
+/** OtherTimes is what a person lost in a room outside the time that a ticket was read as. */
+export interface OtherTimes {
+  episodes: { start: number; end: number; text: string }[];
+  incomplete?: boolean;
 }
 
 export interface Verdict extends Blame {
@@ -79,9 +101,9 @@ export interface Verdict extends Blame {
   watermark: number;
   waiting?: { until: number; sessions: number; people: Someone[]; relays?: string[] };
   incident?: string;
-  cohort?: { tag: string; value: string; affected: number; compared: number; rooms: number; status: Status };
+  cohort?: Cohort;
   earlier?: Blame & { sentence: string; issued_at: number };
-  reading: Someone & Span & { room: string; tz: string; culprit?: string };
+  reading: Someone & Span & { room: string; tz: string; culprit?: string; other_times?: OtherTimes };
   witness_count: number;
   witnesses: Witness[];
   rules_version: number;
@@ -142,6 +164,8 @@ export interface Audience {
   watching: number[];
   hit: number[];
   quiet: number[];
+  /** The reports that these viewers owe. Absent if there are none. */
+  missing?: number[];
 }
 
 export interface Relay extends Audience {
@@ -159,13 +183,16 @@ export interface Track extends Audience {
   relays?: Relay[];
 }
 
-export interface Uplink extends Someone {
-  session: string;
-  relays: string[];
+export interface Upload {
   reports: number[];
   uplink_kbps: (number | null)[];
   packets: (number | null)[];
   lost: (number | null)[];
+}
+
+export interface Uplink extends Someone, Upload {
+  session: string;
+  relays: string[];
 }
 
 export interface Person extends Someone, Grid {
@@ -301,4 +328,8 @@ export interface CustomerView extends Grid {
   /** A view that was made before release 4.0.0 lacks these. */
   reports?: number[];
   expected?: number[];
+  /** One that was made before release 5.0.0 lacks these. */
+  own_reports?: number[];
+  stays?: Person["stays"];
+  uploads?: Upload[];
 }

@@ -3,6 +3,7 @@ import { amendAddress } from "../address";
 import { serverNow, type Refusal } from "../api/request";
 import type { Choice, Side, Verdict } from "../api/types";
 import { useLoad } from "../api/useLoad";
+import { Clock } from "../clock";
 import { Name } from "../parts/Name";
 import { Refused } from "../parts/Refused";
 import { href, Links, questionOf, type Go, type Route } from "../route";
@@ -35,7 +36,7 @@ export function Asking({ route, go }: { route: AskRoute; go: Go }) {
   if (!refusal || room) return <Pending />;
   if (refusal.people.length > 0) return <WhichPerson route={{ ...route, at }} refusal={refusal} />;
   if (refusal.detail.choices) return <WhichTime route={{ ...route, at }} refusal={refusal} />;
-  return <Refused {...load} whole />;
+  return <Refused {...load} whole effect={refusal.detail.provisional ? "Reports can still come." : undefined} />;
 }
 
 interface Props {
@@ -48,13 +49,24 @@ const personHeadings = new Map([
   ["invalid", "Who had the trouble?"],
 ]);
 
+function Awaited({ refusal }: { refusal: Refusal }) {
+  if (!refusal.detail.provisional) return null;
+  return (
+    <p class="notice warn">
+      Reports on a time that this ticket may mean are still awaited, and may settle this. This page updates itself.
+    </p>
+  );
+}
+
 function WhichPerson({ route, refusal }: Props) {
+  const clock = new Clock(route.tz);
   return (
     <section class="card">
       <div role="alert">
         <h1>{personHeadings.get(refusal.code) ?? "Did you mean one of these people?"}</h1>
         <p class="quiet">{plain(refusal.message)}</p>
       </div>
+      <Awaited refusal={refusal} />
       <ul class="choices">
         {refusal.people.map((who) => (
           <li key={who.participant}>
@@ -63,6 +75,8 @@ function WhichPerson({ route, refusal }: Props) {
               <small>
                 {who.role && `${who.role}, `}
                 <bdi>{plain(who.participant)}</bdi>
+                {who.room && <bdi>, in room {plain(who.room)}</bdi>}
+                {who.last_seen && `, last seen ${clock.dayAndMinute(who.last_seen)}`}
               </small>
             </a>
           </li>
@@ -84,8 +98,9 @@ const sides: Partial<Record<Side, string>> = {
 };
 
 /** Known is what the reports show of a choice's time. It says nothing of a time that was not judged. */
-function Known({ choice: { episode, clear } }: { choice: Choice }) {
-  if (!episode) return clear ? <small>No episode then</small> : null;
+function Known({ choice: { episode, clear }, awaited }: { choice: Choice; awaited?: boolean | undefined }) {
+  if (clear) return <small>No episode then</small>;
+  if (!episode) return awaited ? <small>Not known yet</small> : null;
   const side = episode.side && sides[episode.side];
   return (
     <small>
@@ -103,6 +118,7 @@ function WhichTime({ route: { q, at, tz }, refusal }: Props) {
         <h1>{timeHeadings.get(refusal.code) ?? "Which time do you mean?"}</h1>
         <p class="quiet">{plain(refusal.message)}</p>
       </div>
+      <Awaited refusal={refusal} />
       <ul class="choices">
         {choices.map((choice, i) => {
           const { text, room, participant, from, to } = choice;
@@ -110,7 +126,7 @@ function WhichTime({ route: { q, at, tz }, refusal }: Props) {
             <li key={i}>
               <a href={href({ page: "verdict", q, at, tz, room, participant, from, to })}>
                 {plain(text)}
-                <Known choice={choice} />
+                <Known choice={choice} awaited={refusal.detail.provisional} />
               </a>
             </li>
           );

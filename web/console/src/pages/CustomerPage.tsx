@@ -3,8 +3,9 @@ import type { CustomerView } from "../api/types";
 import { useLoad } from "../api/useLoad";
 import { Clock } from "../clock";
 import { Refused } from "../parts/Refused";
-import { flat, shareCells, unlessMissing, type Cells } from "../timeline/cells";
+import { flat, lossCells, shareCells, unlessMissing, uplinkCells, type Cells } from "../timeline/cells";
 import { Head } from "../timeline/Controls";
+import type { Group } from "../timeline/rows";
 import { Scrubber } from "../timeline/Scrubber";
 import { Strips, usePalette } from "../timeline/Strips";
 import { show } from "../timeline/view";
@@ -24,6 +25,22 @@ export function CustomerPage({ token }: { token: string }) {
   );
 }
 
+function rowsOf(view: CustomerView): Group {
+  const { reports = [], expected = [], own_reports = [], stays, uploads = [], lost_ms } = view;
+  const room = { ...view, reports, expected };
+  // A view that has no stays cannot say why a step has no number.
+  const received = lossCells(room, { ...view, reports: own_reports, stays: stays ?? [] }, lost_ms);
+  const own: Cells = (step) => (stays || lost_ms[step] !== null ? received(step) : flat("absent", "no data"));
+  const onlySent = uploads.length > 0 && lost_ms.every((lost) => lost === null);
+  const everyone = unlessMissing(room, shareCells(view.hit, view.watching, view.estimated));
+  const rows = [
+    ...(onlySent ? [] : [{ id: "you", label: "You", cells: own }]),
+    ...uploads.map((upload, i) => ({ id: `upload ${i}`, label: "Your upload", cells: uplinkCells(room, upload) })),
+    { id: "everyone", label: "Everyone watching", cells: everyone },
+  ];
+  return { id: "comparison", title: "Picture or sound that was lost", rows };
+}
+
 function Evidence({ data }: { data: CustomerView }) {
   const clock = useMemo(() => new Clock(Intl.DateTimeFormat().resolvedOptions().timeZone), []);
   const { start, end, affected, compared } = data;
@@ -32,22 +49,7 @@ function Evidence({ data }: { data: CustomerView }) {
   const [view, steer] = useState(() => show(data, (from + to) / 2));
   const [width, setWidth] = useState(0);
   const palette = usePalette();
-  const group = useMemo(() => {
-    const own: Cells = (step) => {
-      const lost = data.lost_ms[step] ?? null;
-      if (lost === null) return flat("absent", "no data");
-      return lost === 0
-        ? flat("fine", "fine")
-        : { state: "trouble", level: lost / data.step, words: () => `lost ${duration(lost)}` };
-    };
-    const { reports = [], expected = [] } = data;
-    const everyone = unlessMissing({ reports, expected }, shareCells(data.hit, data.watching, data.estimated));
-    const rows = [
-      { id: "you", label: "You", cells: own },
-      { id: "everyone", label: "Everyone watching", cells: everyone },
-    ];
-    return { id: "comparison", title: "Picture or sound that was lost", rows };
-  }, [data]);
+  const group = useMemo(() => rowsOf(data), [data]);
   return (
     <>
       <section class="card" aria-label="What happened">

@@ -1,6 +1,7 @@
 import { useEffect, useMemo, useState } from "preact/hooks";
+import { useAddressField } from "../address";
 import { query, roomURL } from "../api/request";
-import type { Blame, Span, Stay, Verdict } from "../api/types";
+import type { Blame, Cohort, Span, Stay, Verdict } from "../api/types";
 import { useLoad, type Ask } from "../api/useLoad";
 import { Clock } from "../clock";
 import { Name } from "../parts/Name";
@@ -34,6 +35,7 @@ interface Episode {
   start: number;
   end: number;
   blame?: Blame;
+  cohort?: Cohort | undefined;
 }
 
 const alike = (a: Episode, b: Episode) => a.start === b.start || !a.blame || !b.blame || sameBlame(a.blame, b.blame);
@@ -41,7 +43,8 @@ const alike = (a: Episode, b: Episode) => a.start === b.start || !a.blame || !b.
 /** PersonPage answers "has this happened before?": a person's stays in all rooms, each with its episodes. */
 export function PersonPage({ route: { participant, tz, box } }: { route: Route & { page: "person" } }) {
   const clock = useMemo(() => new Clock(tz), [tz]);
-  const [mostHours, setMostHours] = useState(hoursAtOnce);
+  const [unfolded, unfold] = useAddressField("hours");
+  const mostHours = Math.max(hoursAtOnce, Number(unfolded) || 0);
   const [found, setFound] = useState<Record<string, Episode[]>>({});
   const load = useLoad<Stays>(`the latest ${mostHours} hours`, {
     keep: true,
@@ -81,7 +84,7 @@ export function PersonPage({ route: { participant, tz, box } }: { route: Route &
       </ul>
       <Refused {...load} />
       {(hours.length > mostHours || load.data.next) && (
-        <button class="link" onClick={() => setMostHours(mostHours + hoursAtOnce)}>
+        <button class="link" onClick={() => unfold(String(mostHours + hoursAtOnce))}>
           Show older stays
         </button>
       )}
@@ -145,7 +148,8 @@ async function judge(ask: Ask, participant: string, span: RoomSpan): Promise<Jud
   const mayLackSome = mayLackEpisodes(verdict);
   if (!mayLackSome || to - from <= shortestHalvedMs) {
     const { start, end, other_episodes = [] } = verdict;
-    const worst = start !== undefined && end !== undefined ? [{ start, end, blame: verdict }] : [];
+    const worst =
+      start !== undefined && end !== undefined ? [{ start, end, blame: verdict, cohort: verdict.cohort }] : [];
     return { verdict, mayLackSome, episodes: [...worst, ...other_episodes].sort((a, b) => a.start - b.start) };
   }
   const middle = Math.round((from + to) / 2000) * 1000;
@@ -156,6 +160,23 @@ async function judge(ask: Ask, participant: string, span: RoomSpan): Promise<Jud
   const episodes = halves.map((half) => half.episodes);
   return { verdict, mayLackSome: halves.some((half) => half.mayLackSome), episodes: joinParts(episodes, alike).flat() };
 }
+
+/** withSides asks for the verdict on each episode that has no side, as one verdict judges only the costliest few. */
+async function withSides(ask: Ask, participant: string, room: string, judged: Judged): Promise<Judged> {
+  const withSide = async (episode: Episode): Promise<Episode> => {
+    if (episode.blame) return episode;
+    const { from, to } = apart(episode, judged.episodes);
+    const verdict = await ask<Verdict>(roomURL(room, "verdict", { participant, from, to }));
+    return verdict.side === "none" ? episode : { ...episode, blame: verdict, cohort: verdict.cohort };
+  };
+  // One at a time, as each hour on the page does the same.
+  const episodes = [];
+  for (const episode of judged.episodes) episodes.push(await withSide(episode));
+  return { ...judged, episodes };
+}
+
+const apart = (episode: Episode, all: Episode[]) =>
+  alone(spanOf(episode), all.filter((other) => other !== episode).map(spanOf), episode.blame?.culprit);
 
 interface HourProps {
   hour: RoomSpan;
@@ -171,12 +192,15 @@ function Hour({ hour, listed, onFound, participant, clock, links }: HourProps) {
   const { room, from, to } = hour;
   const key = keyOf(hour);
   const load = useLoad<Judged>(key, {
-    gather: (ask) => judge(ask, participant, hour),
+    gather: async (ask, show) => {
+      const judged = await judge(ask, participant, hour);
+      show(judged);
+      return withSides(ask, participant, room, judged);
+    },
     refreshMs: ({ verdict }) => (verdict.status === "provisional" ? provisionalRefreshMs : undefined),
   });
   const { data } = load;
   useEffect(() => onFound((found) => ({ ...found, [key]: data?.episodes ?? [] })), [data, key, onFound]);
-  const apart = (e: Episode) => alone(spanOf(e), listed.filter((other) => other !== e).map(spanOf), e.blame?.culprit);
   return (
     <li>
       <span>
@@ -197,8 +221,8 @@ function Hour({ hour, listed, onFound, participant, clock, links }: HourProps) {
         )}
         {listed.map((episode, i) => (
           <p key={i}>
-            <a href={links.verdict(room, participant, apart(episode))}>{clock.episode(episode)}</a>
-            {episode.blame && <strong>: {blameInWords(episode.blame)}</strong>}
+            <a href={links.verdict(room, participant, apart(episode, listed))}>{clock.episode(episode)}</a>
+            {episode.blame && <strong>: {blameInWords({ ...episode.blame, cohort: episode.cohort })}</strong>}
           </p>
         ))}
         {data?.mayLackSome && <p class="quiet">There may be more in this time.</p>}

@@ -1,6 +1,6 @@
 import { useMemo, useState } from "preact/hooks";
 import { roomURL } from "../api/request";
-import type { Span, Summary } from "../api/types";
+import type { Incident, Span, Summary } from "../api/types";
 import { useLoad } from "../api/useLoad";
 import { Clock } from "../clock";
 import { incidentSpan, useCohortFaults } from "../parts/Incidents";
@@ -8,6 +8,7 @@ import { Refused } from "../parts/Refused";
 import { Standing } from "../parts/Standing";
 import { useTitle } from "../parts/useTitle";
 import { href, Links, type Go, type Route } from "../route";
+import { askAffected, type Affected } from "../summary/affected";
 import { ByTag } from "../summary/ByTag";
 import { LossChart } from "../summary/LossChart";
 import { shareInWords, shareLost, total } from "../summary/words";
@@ -114,12 +115,25 @@ function SpanForm({ span, clock, onPick }: { span: Span; clock: Clock; onPick: (
 function LeftOut({ summary, clock, route }: { summary: Summary; clock: Clock; route: Route & { page: "summary" } }) {
   const { cut_from: whole, from, to } = summary;
   if (!whole) return null;
-  const earlier = { from: Math.max(whole.from, from - (to - from)), to: from };
+  // With one end left open, the next summary is cut too, and so leads on.
+  const link = (words: string, ends: Partial<Span>) => (
+    <a href={href({ ...route, from: undefined, to: undefined, ...ends })}>{words}</a>
+  );
   return (
-    <p class="notice warn">
-      The room runs from {clock.period(whole)}, and these figures cover only its last {duration(to - from)}.{" "}
-      <a href={href({ ...route, ...earlier })}>Sum up the time before</a>
-    </p>
+    <div class="notice warn">
+      <p>
+        The room's time runs from {clock.period(whole)}, and these figures cover only its{" "}
+        {whole.from < from ? "last" : "first"} {duration(to - from)}.
+      </p>
+      {whole.from < from ? (
+        <p class="row">
+          {link("Sum up the time before", { to: from })}
+          {link("Sum up its first hours", { from: whole.from })}
+        </p>
+      ) : (
+        <p>{link("Sum up the time after", { from: to })}</p>
+      )}
+    </div>
   );
 }
 
@@ -139,6 +153,11 @@ function ByEpisode({ summary, clock, links }: { summary: Summary; clock: Clock; 
   const { room, unshared } = summary;
   const episodes = [...summary.episodes].sort((a, b) => b.lost_ms - a.lost_ms);
   const faults = useCohortFaults(summary.tags.length > 0 && summary.lost_ms > 0 ? summary : undefined);
+  // The summary lists only the commonest values of a tag.
+  const hasMembers = ({ tag, value }: Incident) => {
+    const tagged = summary.tags.find((breakdown) => breakdown.tag === tag);
+    return tagged && (tagged.values.some((one) => one.value === value) || tagged.rest.lost_ms > 0);
+  };
   const cost = (ms: number) => (
     <span>
       <strong>{total(ms)}</strong> <span class="quiet">{percent(ms, summary.lost_ms)}</span>
@@ -165,22 +184,27 @@ function ByEpisode({ summary, clock, links }: { summary: Summary; clock: Clock; 
         </li>
       </ul>
       <Refused {...faults} effect="A fault of a provider or an app release may be behind some of this." />
-      {faults.data?.incidents.map((fault) => {
-        const members = summary.tags
-          .find(({ tag }) => tag === fault.tag)
-          ?.values.find(({ value }) => value === fault.value);
-        return (
-          members &&
-          members.lost_ms > 0 && (
-            <p key={fault.id} class="notice">
-              There was a <a href={links.incident(fault.id)}>{faultOf(fault)}</a> from{" "}
-              {clock.period(incidentSpan(fault))}, which reached beyond this room. Of its{" "}
-              {count(members.sessions, "session")} here, {number(members.affected_sessions)} lost{" "}
-              {total(members.lost_ms)} over the whole time that is summed up.
-            </p>
-          )
-        );
-      })}
+      {faults.data?.incidents.filter(hasMembers).map((fault) => (
+        <CohortsPart key={fault.id} fault={fault} room={room} clock={clock} links={links} />
+      ))}
     </section>
+  );
+}
+
+/** CohortsPart says what a cohort's fault cost a room, if anything. Only the fault's own list tells that from the members' other losses. */
+function CohortsPart({ fault, room, clock, links }: { fault: Incident; room: string; clock: Clock; links: Links }) {
+  const load = useLoad<Affected>(`those hit by ${fault.id}`, {
+    revision: `${fault.status} ${fault.end ?? ""}`,
+    gather: () => askAffected(fault.id),
+  });
+  const rooms = load.data?.rooms ?? [];
+  const here = rooms.find((hit) => hit.room === room);
+  if (!here) return <Refused {...load} effect={`A ${faultOf(fault)} may be behind some of this.`} />;
+  return (
+    <p class="notice">
+      A <a href={links.incident(fault.id)}>{faultOf(fault)}</a> from {clock.period(incidentSpan(fault))} cost{" "}
+      {count(here.people, "person", "people")} here {total(here.lostMs)}.
+      {rooms.length > 1 && ` It also hit ${count(rooms.length - 1, "other room")}.`}
+    </p>
   );
 }

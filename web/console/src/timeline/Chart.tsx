@@ -6,8 +6,9 @@ import type { Clock } from "../clock";
 import { Refused } from "../parts/Refused";
 import type { Links } from "../route";
 import { spanOf } from "../verdict/gist";
-import { blameInBrief, count } from "../words";
+import { blamesInBrief, count } from "../words";
 import { Head } from "./Controls";
+import type { Listed } from "./EpisodeList";
 import * as rows from "./rows";
 import { place, Scrubber, type Steer } from "./Scrubber";
 import { More, Strips, usePalette, type Stage } from "./Strips";
@@ -25,8 +26,8 @@ interface Props {
   /** Undefined while they are being searched for, or if the view is too long for a search. */
   episodes: SharedEpisode[] | undefined;
   searching: boolean;
-  /** The episodes in the list below, which reaches further than the chart. */
-  listed: SharedEpisode[];
+  /** The episodes in the lists below, which reach further than the chart. */
+  listed: Listed;
   view: View;
   steer: Steer;
   clock: Clock;
@@ -61,8 +62,9 @@ export function Chart(props: Props) {
   }, [room, about, verdict, episodes, mostRelays]);
   const senders = groups.senders.slice(0, Math.max(mostSenders, groups.leastSenders));
   const jump = (direction: 1 | -1) => {
-    const beyond = props.listed.filter((episode) => !overlap(spanOf(episode), room));
-    const spans = [...(episodes ?? []), ...beyond, ...(verdict?.other_episodes ?? [])].map(spanOf).concat(judged ?? []);
+    const beyond = props.listed.episodes.filter((episode) => !overlap(spanOf(episode), room));
+    const own = [...props.listed.viewers, ...(verdict?.other_episodes ?? [])];
+    const spans = [...(episodes ?? []), ...beyond, ...own].map(spanOf).concat(judged ?? []);
     const starts = spans.map((span) => Math.ceil(span.from / 1000) * 1000).sort((a, b) => direction * (a - b));
     steer((v) => moveCursor(v, starts.find((at) => direction * (at - v.cursor) > 0) ?? v.cursor));
   };
@@ -73,6 +75,12 @@ export function Chart(props: Props) {
     .filter((episode) => overlap(spanOf(episode), { from: view.cursor, to: view.cursor + 1000 }))
     .sort((a, b) => distance(a) - distance(b));
   const current = atCursor[0];
+  const sharedAtCursor = () => {
+    if (view.cursor < room.from || view.cursor >= room.to) return "not loaded";
+    if (current) return blamesInBrief(atCursor, room.senders);
+    if (episodes) return "none";
+    return searching ? "searching…" : "zoom in to see";
+  };
 
   return (
     <div class="chart">
@@ -95,15 +103,7 @@ export function Chart(props: Props) {
             <span key={`${episode.start} ${episode.culprit ?? ""}`} style={place(view, spanOf(episode))} />
           ))}
         </div>
-        <span class={`value ${current ? "is-trouble" : "is-absent"}`}>
-          {current
-            ? atCursor.map(blameInBrief).join(", ")
-            : episodes
-              ? "none"
-              : searching
-                ? "searching…"
-                : "zoom in to see"}
-        </span>
+        <span class={`value ${current ? "is-trouble" : "is-absent"}`}>{sharedAtCursor()}</span>
       </div>
       <Strips group={groups.comparison} stage={stage} />
       {opened && (

@@ -20,11 +20,14 @@ const nearbyMs = 10 * 60_000;
 /** A search of weeks is brought up to date as often as one of this length, since only its end is asked for again. */
 const refreshedMs = 30 * 60_000;
 
+export type Listed = Pick<Found, "episodes" | "viewers">;
+export const noneListed: Listed = { episodes: [], viewers: [] };
+
 interface Props {
   subject: Subject;
   clock: Clock;
   links: Links;
-  onFound: (episodes: SharedEpisode[]) => void;
+  onFound: (listed: Listed) => void;
 }
 
 function useSearch({ room, span, verdict }: Subject, whole: boolean): Load<Found> {
@@ -55,7 +58,7 @@ export function EpisodeList({ subject, clock, links, onFound }: Props) {
   const whole = reach === "room";
   const load = useSearch(subject, whole);
   const { data } = load;
-  useEffect(() => onFound(data?.episodes ?? []), [data, onFound]);
+  useEffect(() => onFound(data ?? noneListed), [data, onFound]);
   const isShown = (e: SharedEpisode) => episode && overlap(episode, spanOf(e)) && (!verdict || sameBlame(e, verdict));
   const unsettled = (end: number) => data && end > data.watermark && <span class="mark provisional">Provisional</span>;
   const periods = (spans: Span[]) => spans.map((span) => `from ${clock.period(span)}`).join(", and ");

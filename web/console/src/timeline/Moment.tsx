@@ -5,7 +5,7 @@ import { useLoad } from "../api/useLoad";
 import type { Clock } from "../clock";
 import { Name } from "../parts/Name";
 import { Refused } from "../parts/Refused";
-import { count, number, plain } from "../words";
+import { count, duration, number, plain } from "../words";
 import { hitOf } from "./cells";
 import { refreshUntilSettled } from "./refresh";
 
@@ -47,6 +47,11 @@ export function Moment({ room, at, chart, clock, revision, onOpen }: Props) {
           <div aria-live="polite">
             <h3>The room at {clock.time(data.from)}</h3>
             <Summary second={data} hit={hit} watching={watching} estimated={source.estimated} />
+            {chart.step > 1000 && (
+              <p class="quiet small">
+                That is this one second. Each step of the rows counts all who were hit in {duration(chart.step)}.
+              </p>
+            )}
           </div>
           {watching > 0 && (
             <div class="row tabs">

@@ -10,7 +10,7 @@ import { gist } from "../verdict/gist";
 import { duration } from "../words";
 import { Chart } from "./Chart";
 import { Controls } from "./Controls";
-import { EpisodeList } from "./EpisodeList";
+import { EpisodeList, noneListed } from "./EpisodeList";
 import { Moment } from "./Moment";
 import { refreshUntilSettled } from "./refresh";
 import type { Steer } from "./Scrubber";
@@ -49,7 +49,7 @@ function firstView(subject: Subject): View {
 
 /** useRoomView is the time on show. After `showWhole` it grows with a live room, until the agent pans or zooms. */
 function useRoomView(subject: Subject) {
-  const [view, setView] = useView(() => firstView(subject));
+  const [view, setView] = useView(() => firstView(subject), subject.episode !== undefined);
   const [whole, setWhole] = useAddressField("whole");
   const extent = useLoad<Span>(whole ? roomURL(subject.room, "extent") : undefined, { refreshMs: () => followMs });
   const all = extent.data;
@@ -75,8 +75,8 @@ export function Room({ subject, clock, links, live, opened, onOpen, onEpisodes }
   const { room, episode, verdict } = subject;
   const { view, steer, extent, showWhole } = useRoomView(subject);
   const [by, setBy] = useState<"relay">();
-  const [listed, setListed] = useState<SharedEpisode[]>([]);
-  useEffect(() => onEpisodes?.(listed), [listed, onEpisodes]);
+  const [listed, setListed] = useState(noneListed);
+  useEffect(() => onEpisodes?.(listed.episodes), [listed, onEpisodes]);
   const revision = gist(verdict);
   const participant = verdict?.reading.participant;
   const timeline = useLoad<Timeline>(roomURL(room, "timeline", { ...gridFor(view), participant, by }), {

@@ -1,6 +1,6 @@
 // What each step of the timeline means. Nothing is "fine" unless a report says so.
 
-import type { Audience, Census, Person, Timeline, Uplink } from "../api/types";
+import type { Audience, Census, Grid, Person, Timeline, Upload } from "../api/types";
 import { count, duration, number, percent } from "../words";
 
 /**
@@ -61,13 +61,20 @@ export function shareCells(hits: number[], totals: number[], estimated = false):
   };
 }
 
-/** unlessMissing keeps a row of everyone from being fine while more than the usual few have not reported. Those may be the ones who were hit. */
+/** unlessMissing keeps a row of viewers from being fine while more than the usual few have not reported. Those may be the ones who were hit. */
 export function unlessMissing(room: Delivery, cells: Cells): Cells {
   return (step) => {
     const [cell, expected, lacking] = [cells(step), at(room.expected, step), owed(room, step)];
     if (cell.state === "trouble" || lacking === 0 || lacking < usualShare * expected) return cell;
     return { state: "missing", level: lacking / expected, words: () => `${percent(lacking, expected)} missing` };
   };
+}
+
+/** partCells is for some of the room's viewers, such as one relay's. Each who is watching has made a report a second. */
+export function partCells(room: Timeline, part: Audience): Cells {
+  const reports = part.watching.map((watching) => (watching * room.step) / 1000);
+  const expected = reports.map((made, step) => made + at(part.missing ?? [], step));
+  return unlessMissing({ reports, expected }, audienceCells(room, part));
 }
 
 export function audienceCells(room: Timeline, { hit, watching, quiet }: Audience): Cells {
@@ -79,7 +86,7 @@ export function audienceCells(room: Timeline, { hit, watching, quiet }: Audience
   };
 }
 
-export function uplinkCells(room: Timeline, uplink: Uplink): Cells {
+export function uplinkCells(room: Delivery & Grid, uplink: Upload): Cells {
   const peak = Math.max(1, ...uplink.uplink_kbps.map((kbps) => kbps ?? 0));
   return (wanted) => {
     const step = reportingStep(uplink.reports, wanted, room.step);
@@ -99,7 +106,11 @@ export function uplinkCells(room: Timeline, uplink: Uplink): Cells {
 }
 
 /** lossCells shows what a person lost, on one stream or on their worst. */
-export function lossCells(room: Timeline, person: Person, lostMs: (number | null)[]): Cells {
+export function lossCells(
+  room: Delivery,
+  person: Grid & Pick<Person, "stays" | "reports">,
+  lostMs: (number | null)[],
+): Cells {
   return (step) => {
     const lost = lostMs[step] ?? null;
     if (lost === 0) return flat("fine", "fine");

@@ -7,6 +7,7 @@ import {
   coverageCells,
   lossCells,
   movementCells,
+  partCells,
   presentCells,
   unlessMissing,
   uplinkCells,
@@ -96,7 +97,7 @@ function trackRow(room: Timeline, track: Track): Row {
   return {
     id: id(track.from, track.track, track.kind),
     label: `${kinds[track.kind]} at viewers`,
-    cells: audienceCells(room, track),
+    cells: partCells(room, track),
     byRelay: true,
     parts: (track.relays ?? [])
       .map((relay) => ({ relay, share: shareHit(relay) }))
@@ -104,7 +105,7 @@ function trackRow(room: Timeline, track: Track): Row {
       .map(({ relay }) => ({
         id: relay.relay,
         label: relayName(relay.relay),
-        cells: audienceCells(room, relay),
+        cells: partCells(room, relay),
       })),
   };
 }
@@ -119,7 +120,7 @@ export function relays(room: Timeline, blamed: string[], most: number): Group {
   const shown = ranked
     .sort((a, b) => b.weight - a.weight)
     .slice(0, Math.max(most, ranked.filter(({ on }) => named.has(on.relay)).length));
-  const rows = shown.map(({ on }) => ({ id: on.relay, label: relayName(on.relay), cells: audienceCells(room, on) }));
+  const rows = shown.map(({ on }) => ({ id: on.relay, label: relayName(on.relay), cells: partCells(room, on) }));
   return {
     id: "relays",
     title: "Viewers by relay",

@@ -4,11 +4,17 @@ import { parseTime } from "../route";
 import type { Steer } from "./Scrubber";
 import { show, viewInAddress, type View } from "./view";
 
-/** useView is the time on show and the cursor. Once the agent has moved either, both are kept in the address. */
-export function useView(first: () => View): [View, Steer] {
+/**
+ * useView is the time on show and the cursor. Once the agent has moved either, both are kept in the address.
+ * Until then a change of `basis`, such as a waiting verdict that finds its episode, starts from `first` again.
+ */
+export function useView(first: () => View, basis?: unknown): [View, Steer] {
   const [kept, keep] = useAddressField("shown");
   // Several moves can come between two renders, and each starts from the one before.
   const latest = useRef<View | undefined>(undefined);
+  const startedOn = useRef(basis);
+  if (kept === "" && basis !== startedOn.current) latest.current = undefined;
+  startedOn.current = basis;
   latest.current ??= parseView(kept) ?? first();
   const steer = useCallback<Steer>(
     (change) => {

@@ -17,6 +17,7 @@ import { nameOf, plain } from "../words";
 import { Evidence } from "./Evidence";
 import { Finding } from "./Finding";
 import { otherFaults } from "./gist";
+import { OtherTimes } from "./OtherTimes";
 import { OutdatedLink, ShareLink } from "./ShareLink";
 import { Witnesses } from "./Witnesses";
 
@@ -41,9 +42,12 @@ export function LiveCase({ route, seed, go }: { route: Route & { page: "verdict"
   });
   // A ticket's other readings are tried only once its likeliest is sure to have no episode, so its text is then asked again.
   const endedEmpty = early && load.data?.status !== "provisional" && load.data?.side === "none";
-  const again = useLoad<Verdict>(endedEmpty && q ? "v1/verdict" : undefined, {
-    body: JSON.stringify({ q, tz: box ?? tz, at, participant }),
-  });
+  const body = JSON.stringify({ q, tz: box ?? tz, at, participant });
+  const again = useLoad<Verdict>(endedEmpty && q ? "v1/verdict" : undefined, { body });
+  // Only the answer to a text has a person's other times, and this page asks for a span. So after a reload the text is asked too.
+  const text = useLoad<Verdict>(q && !seed && !moved ? "v1/verdict" : undefined, { body });
+  const read = (seed ?? text.data)?.reading;
+  const otherTimes = read?.room === room && read.from === from && read.to === to ? read.other_times : undefined;
   const readOtherwise = again.data ? again.data.side !== "none" : Boolean(again.refusal?.detail.choices?.length);
   useEffect(() => {
     if (readOtherwise && q) go({ page: "ask", q, at, tz: box ?? tz, participant }, { replace: true });
@@ -80,6 +84,7 @@ export function LiveCase({ route, seed, go }: { route: Route & { page: "verdict"
           <a href={href({ page: "ask", q, at, tz: box ?? tz })}>Back to the ticket</a>
         </p>
       )}
+      <OtherTimes times={otherTimes} room={room} participant={participant} clock={clock} links={new Links(route)} />
       <Case verdict={load.data} clock={clock} links={new Links(route)} live outcome={outcome}>
         <button onClick={share.run}>Link for the customer</button>
         <button onClick={issue.run}>Make a permanent link</button>
@@ -148,7 +153,7 @@ function Case({ verdict, clock, links, live, children, outcome }: CaseProps) {
         onOpen={open}
         onEpisodes={setEpisodes}
       />
-      <Witnesses verdict={verdict} onOpen={open} />
+      <Witnesses verdict={verdict} links={links} onOpen={open} />
     </>
   );
 }

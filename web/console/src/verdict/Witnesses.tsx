@@ -7,7 +7,7 @@ import { useLoad } from "../api/useLoad";
 import { Name } from "../parts/Name";
 import { Refused } from "../parts/Refused";
 import { save } from "../parts/save";
-import { questionOf } from "../route";
+import { questionOf, type Links } from "../route";
 import { count, fold, number, plain } from "../words";
 
 import { gist } from "./gist";
@@ -15,14 +15,28 @@ import { gist } from "./gist";
 const pageSize = 10;
 /** A longer list waits to be asked for: a keynote's is megabytes, and most tickets are answered without it. */
 const loadedUnasked = 1000;
-const filters = { all: "Everyone", hit: "Hit", spared: "Not hit" };
+const filters = { all: "Everyone", hit: "Hit", spared: "Not hit", others: "Other rooms" };
+type Filter = keyof typeof filters;
 
-export function Witnesses({ verdict, onOpen }: { verdict: Verdict; onOpen: (who: Someone) => void }) {
+/** The verdict's counts are of its own room, so the filters keep the other rooms apart. */
+function passes({ affected, other_room }: Witness, filter: Filter): boolean {
+  if (filter === "all") return true;
+  if (other_room) return filter === "others";
+  return filter === (affected ? "hit" : "spared");
+}
+
+interface Props {
+  verdict: Verdict;
+  links: Links;
+  onOpen: (who: Someone) => void;
+}
+
+export function Witnesses({ verdict, links, onOpen }: Props) {
   const { room, ...question } = questionOf(verdict);
   const partial = verdict.witness_count > verdict.witnesses.length;
   const [search, setSearch] = useAddressField("witness");
   const [only, setOnly] = useAddressField("only");
-  const filter = Object.hasOwn(filters, only) ? only : "all";
+  const filter = Object.hasOwn(filters, only) ? (only as Filter) : "all";
   const [wantedPage, setPage] = useState(0);
   const [touched, setTouched] = useState(search !== "" || filter !== "all");
   const wanted = touched || (verdict.witness_count > 1 && verdict.witness_count <= loadedUnasked);
@@ -54,11 +68,7 @@ export function Witnesses({ verdict, onOpen }: { verdict: Verdict; onOpen: (who:
   );
   const found = useMemo(() => {
     const terms = fold(search).split(/\s+/);
-    return listed.filter(
-      (w, i) =>
-        (filter === "all" || w.affected === (filter === "hit")) &&
-        terms.every((term) => (texts[i] ?? "").includes(term)),
-    );
+    return listed.filter((w, i) => passes(w, filter) && terms.every((term) => (texts[i] ?? "").includes(term)));
   }, [listed, texts, search, filter]);
 
   const download = useAction(async () => {
@@ -96,8 +106,10 @@ export function Witnesses({ verdict, onOpen }: { verdict: Verdict; onOpen: (who:
           <h2>{count(verdict.witness_count, "witness", "witnesses")}</h2>
           <p class="quiet">
             The sessions whose reports this verdict rests on. Open one to see it on the timeline.
-            {verdict.cohort &&
-              ` The count in its sentence is over ${count(verdict.cohort.rooms, "room")}, and the incident lists those people.`}
+            {verdict.cohort && ` The count in its sentence is over ${count(verdict.cohort.rooms, "room")}. `}
+            {verdict.cohort && verdict.incident && (
+              <a href={links.incident(verdict.incident)}>See who was hit in all of them</a>
+            )}
           </p>
         </div>
         <div class="row">
