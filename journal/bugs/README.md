@@ -255,6 +255,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [A provisional link stayed under the final verdict](stale-customer-link.md).
 - [The link to a summary dropped the open time](summary-link-drops-time.md).
 - [Five more faults of the console](console-leftovers.md).
+- [The console said more than it knew, and lost what the agent had done](console-said-too-much.md).
 
 ## Clients
 
@@ -278,6 +279,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [A stopped transceiver gave wrong verdicts until the answer came](stopped-transceiver.md).
 - [One server's 503 kept the Go client from posting to another](go-never-posts.md).
 - [Kotlin clients never left a broken edge](kotlin-stranded.md).
+- [The Kotlin client could take a certificate for another host](kotlin-host-name.md).
 - [A backlog never passed a slow line](slow-line-backlog.md).
 - [Stored reports were lost or given up without a word](stored-reports-lost-silently.md).
 - [A second 429 shortened the desk's wait](desk-shortened-wait.md).
@@ -322,6 +324,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [A second tab went on showing a verdict after Sign out](two-tabs.md).
 - [A wrong clock ended sessions](wrong-clock.md).
 - [An edge with the nodes' keys served the operator](edge-serves-operator.md).
+- [An edge with its own keys cut off every export](edge-cuts-exports.md).
 - [Removed keys kept working](keys-not-followed.md).
 - [A trailing comma let strangers sign in](lists-as-typed.md).
 - [A sign-out at a node with other lists was not recorded](sign-out-at-another-list.md).

@@ -18,4 +18,22 @@
 
 An independent test then found that the policy refused the rollback of a bad upgrade, which replaces only the broken node. That is now let through.
 
-**What is left.** Helm has applied the other objects by the time that a rollback is refused, and the refusal says how to finish it. `TestARefusedRollbackChangesNothing` shows that, and is expected to fail. A rollback renders no template, so the chart cannot refuse it beforehand. A `pre-rollback` hook could, but it would need a pod with rights on the API, and I did not build it. A node that fails during a roll is a second fault, and shards then wait until one of the two is back. Before Kubernetes 1.30 only `helm upgrade` is guarded.
+**The third fix.** An independent test against a real API server found three more faults.
+
+- *The documented scale-down was refused.* The pods' template held the list of all peers, so any change of `replicas` was a roll, and a removed node is never ready. The list is now in a ConfigMap, so scaling restarts nobody. That took away a guard that had existed by accident, so the chart now refuses to drop a pod that is still ready. A fixed list of three peers would have been simpler, but `init` would then not have seen the data of a fourth node.
+- *A stuck roll let any change through,* also with a second node down. I first wanted to admit only a true undo, by noting the earlier template's hash. Argo CD renders without the cluster, so it could not note it. The policy now asks what matters: the stuck node must be the only one that is down. Any change then replaces that node first, and goes on only once it is ready.
+- *A refused rollback was half done,* as Helm had applied the edges before it reached the set.
+
+| a way to refuse a rollback whole | why not |
+| --- | --- |
+| a `pre-rollback` Job that asks the API server | It needs an image with `kubectl` and rights on the set, and hangs when no pod can be scheduled, which is a common reason for a node to be down |
+| a Job that runs `freezeframe status` | It would refuse the undoing of a stuck roll, and could not see the annotation of a repair |
+| any hook | Helm has stored the new revision by then, and a revision of 4.0.0 has no such hook |
+| **a policy on the Secret in which Helm stores the revision** | chosen. That is a rollback's first step |
+
+That policy needs the set as its parameter, which is what failed the first time. Kubernetes' issue 130887 has since got a cause: an API server stops watching a built-in kind for good once no binding names it. So this policy and its binding are kept at an uninstall, and the test refuses a rollback after two reinstalls.
+It cannot read the revision, which is compressed, so it also refuses a rollback that would change only the edges.
+
+**Tests.** `TestNodesAreAddedAndRemovedWithoutARoll` and `TestARollThatIsStuckLetsNoChangeThroughWhileAnotherNodeIsDown` fail on the chart of 4.0.0. The step "upgrade with a node down" now also compares the edges and Helm's history.
+
+**What is left.** A node that fails during a roll is a second fault, and shards then wait until one of the two is back. Before Kubernetes 1.30 only `helm upgrade` is guarded. With another storage driver than Helm's default, a refused rollback is half done as before.
