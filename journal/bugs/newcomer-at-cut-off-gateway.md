@@ -12,7 +12,7 @@
 
 **What failed.** An independent test found two gaps. A node that restarted during the cut was told only of ports that hang, and so ended the wait on the shards that it led. And an edge that restarted during its cut no longer said that it was cut off. Nodes now pass such ports on, and an edge says so once it has waited 3 s to join: `TestANodeThatStartsDuringACutLearnsOfIt` and `TestAnEdgeThatHasLongWaitedToJoinSaysThatItIsCutOff`.
 
-**Tests.** `TestANewcomerAtAGatewayThatHasLostTheNodesIsNotLate` and the seeded `TestNewcomersThatStayWithCutOffGatewaysAreNotLateOnAnyCopy` in `internal/cluster/shard`, and `TestEveryNodeLearnsThatAGatewayHasLostThem` in `internal/cluster/wayin`.
+**Tests.** `TestANewcomerAtAGatewayThatHasLostTheNodesIsNotLate` and the seeded `TestNewcomersThatStayWithFailedGatewaysAreNotLateOnAnyCopy` in `internal/cluster/shard`, and `TestEveryNodeLearnsThatAGatewayHasLostThem` in `internal/cluster/wayin`.
 
 ## Dead and hung gateways, and sessions that are registered ahead
 

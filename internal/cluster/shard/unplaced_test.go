@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"fmt"
 	"testing"
 
 	"example.com/freezeframe/internal/cluster/placement"
@@ -75,8 +76,9 @@ func registeredAhead(t *testing.T, doubts watermark.Doubts, connects bool) *oneV
 		v.connect("a")
 	}
 	v.wait(30)
-	v.sealAndRestart(v.shards[0])
-	v.wait(10)
+	v.sealNow()
+	v.restart(v.shards[0])
+	v.wait(int(v.joined-v.now) / 1000)
 	delete(v.up, "a")
 	v.shards[0].do(command.KindDoubts, &doubts)
 	return v
@@ -94,6 +96,24 @@ func TestANewcomerThatWasRegisteredLongAheadIsNotLateAtACutOffGateway(t *testing
 				t.Errorf("with %+v, and connected ahead: %t, %d reports are late", doubts, connects, late)
 			}
 		}
+	}
+}
+
+// A further lane that is quiet comes to rest, and one frontier then stands for it.
+func TestANewcomerThatWasRegisteredLongAheadHoldsItsRoomFromAFurtherLane(t *testing.T) {
+	r := newRig(1, 2, start, 20_000, 1<<40)
+	defer r.close()
+	r.runTo(r.now + 60_000)
+	joins := r.now + 90_000
+	// The first lane has two who never come, and the second one more.
+	for i, joined := range []int64{r.now, r.now, r.now, joins} {
+		r.register("room", report.Session{ID: fmt.Sprint("s", i), Participant: fmt.Sprint("u-", i), JoinedAt: joined})
+	}
+	r.runTo(joins)
+	r.shards[0].do(command.KindDoubts, &watermark.Doubts{Dead: true})
+	r.runTo(joins + 60_000)
+	if passed := r.watermarkOf("room") - joins; passed > 0 {
+		t.Errorf("the watermark is %d ms past the join", passed)
 	}
 }
 
@@ -149,10 +169,10 @@ func TestACutOffGatewayDelaysNoRoomWhoseSessionsHaveBeenHeardElsewhere(t *testin
 	}
 }
 
-func TestNewcomersThatStayWithCutOffGatewaysAreNotLateOnAnyCopy(t *testing.T) {
+func TestNewcomersThatStayWithFailedGatewaysAreNotLateOnAnyCopy(t *testing.T) {
 	t.Parallel()
 	eachOfSeeds(t, (*modelSeeds+2)/3, modelAllowances, func(t *testing.T, seed uint64, allowance int64) {
-		m := newModel(seed, allowance, cutOff)
+		m := newModel(seed, allowance, cutOff, death)
 		m.homebound = true
 		m.runBesideACopy(t, seed)
 	})

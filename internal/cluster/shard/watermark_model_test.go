@@ -128,7 +128,7 @@ type model struct {
 	rescued int
 	// refusal is what an overloaded gateway says of itself.
 	refusal watermark.Condition
-	// homebound says that a newcomer stays with its first gateway though that is cut off.
+	// homebound says that a newcomer stays with its first gateway though that is cut off or dead.
 	homebound bool
 	wideParts
 }
@@ -213,14 +213,15 @@ func (m *model) tick(s *rigShard) {
 	// A leader hears within 2 s that the last way in has gone.
 	known := func(fault clock.Span) bool { return fault.Contains(m.now) && m.now-fault.From >= 2000 }
 	shut := known(m.closed) || known(m.deaf[s.id])
-	if doubts := (watermark.Doubts{Hushed: known(m.hushed) && !shut, Hung: m.hung(), CutOff: m.findsCutOff()}); doubts != s.LogTime().Doubts() {
+	if doubts := (watermark.Doubts{Hushed: known(m.hushed) && !shut, Hung: m.hung(), CutOff: m.finds(cutOff), Dead: m.finds(death)}); doubts != s.LogTime().Doubts() {
 		s.do(command.KindDoubts, &doubts)
 	}
 	s.do(command.KindTick, &watermark.Tick{Now: m.now, Serving: !shut && !known(m.hushed)})
 }
 
-func (m *model) findsCutOff() bool {
-	return slices.ContainsFunc(m.gateways[:], func(g *modelGateway) bool { return g.fault == cutOff && m.now-g.since >= 5000 })
+// finds reports whether the nodes' knocks have shown that some gateway has a fault.
+func (m *model) finds(kind fault) bool {
+	return slices.ContainsFunc(m.gateways[:], func(g *modelGateway) bool { return g.fault == kind && m.now-g.since >= 5000 })
 }
 
 func (m *model) beat(g *modelGateway, s *rigShard) {
@@ -316,7 +317,7 @@ func (m *model) registerIfDue(c *modelClient) {
 // A client tries each that hangs only once.
 func (m *model) pick(c *modelClient) *modelGateway {
 	from := c.firstGateway
-	if g := m.gateways[from]; m.homebound && c.gateway == nil && g.fault == cutOff {
+	if g := m.gateways[from]; m.homebound && c.gateway == nil && (g.fault == cutOff || g.fault == death) {
 		return g
 	}
 	if c.gateway != nil && !c.spared {
