@@ -72,11 +72,14 @@ func (d *Service) inquire(t *ticketparse.Ticket, tz string, opt Options) (*inqui
 		}
 		written = time.UnixMilli(opt.At)
 	}
-	times, err := t.When.At(written.In(zone), now, loadZone)
+	tie := func(t *ticketparse.Ticket) (*ticketparse.Times, error) {
+		return t.When.At(written.In(zone), now, loadZone)
+	}
+	times, err := tie(t)
 	if err != nil {
 		return nil, err
 	}
-	return &inquiry{ticket: t, times: times, written: opt.At, chosen: opt.Participant, roomGiven: opt.Room != "", opened: map[string]Room{}}, nil
+	return &inquiry{ticket: t, times: times, tie: tie, written: opt.At, chosen: opt.Participant, roomGiven: opt.Room != "", opened: map[string]Room{}}, nil
 }
 
 // Unix seconds from 2001 to 2286, which as milliseconds are the first four months of 1970.

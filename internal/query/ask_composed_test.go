@@ -65,6 +65,11 @@ func composeTicket(dice *rand.Rand, days, times, frames []string) string {
 	return strings.Replace(pick(frames), "%", strings.Join(sentences, pick([]string{" ", " ", "\n"})), 1)
 }
 
+func offersAnnaAndAnother(err error) bool {
+	offered := apierr.From(err).Candidates
+	return len(offered) > 1 && slices.ContainsFunc(offered, func(c apierr.Candidate) bool { return c.Participant == "u-4411" })
+}
+
 func TestPartsOfATicketDoNotSpoilEachOther(t *testing.T) {
 	t.Parallel()
 	const tickets, longest = 1500, 30 * 60_000
@@ -84,7 +89,13 @@ func TestPartsOfATicketDoNotSpoilEachOther(t *testing.T) {
 		dice, questions := rand.New(rand.NewPCG(1, 1)), []string(nil)
 		for range tickets {
 			text := composeTicket(dice, c.days, c.times, c.frames)
-			r, err := service.ReadAgainst(t.Context(), text, "Europe/Berlin", query.Options{At: evening(5) - 8*3_600_000}, findings(t))
+			opt := query.Options{At: evening(5) - 8*3_600_000}
+			r, err := service.ReadAgainst(t.Context(), text, "Europe/Berlin", opt, findings(t))
+			// A ticket that names a second person in the room may ask which it is. Once she is chosen, the rest must be read as well as ever.
+			if err != nil && c.froze != 0 && offersAnnaAndAnother(err) {
+				opt.Participant = "u-4411"
+				r, err = service.ReadAgainst(t.Context(), text, "Europe/Berlin", opt, findings(t))
+			}
 			if err != nil {
 				questions = append(questions, fmt.Sprintf("%q -> %v", text, err))
 			} else if r.Person.Participant != "u-4411" || r.Room != "7731" || r.From > c.froze || r.To <= c.froze || r.To-r.From > longest {

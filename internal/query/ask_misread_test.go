@@ -7,7 +7,6 @@ import (
 
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/apierr"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query"
 )
 
@@ -59,11 +58,8 @@ func TestAChoiceIsAnsweredWhenTypedInAnyZone(t *testing.T) {
 	}
 }
 
-// With no episode, nothing shows that the reader has missed what a text turns on. The verdict is true, but its reading is not the one meant.
+// With no episode, nothing shows that the reader has missed what a text turns on, so the text alone must bring the question.
 func TestATicketOfSomebodyWithNoEpisodeIsNotMisread(t *testing.T) {
-	if knownbug.Expect(t, "tickets get no episode under another reading") {
-		return
-	}
 	service, misread := ticketsService(t), 0
 	for _, ticket := range labelledTickets(t, "testdata/tickets/aimed.jsonl") {
 		r, err := service.ReadAgainst(t.Context(), ticket.Text, ticket.Zone, query.Options{At: ticket.At}, findings(t))

@@ -21,7 +21,8 @@ func TestATroubleWithOneEndIsSoughtAsFarAsItMayHaveLasted(t *testing.T) {
 		"u-001, room 1, freezing since 4 Jan 20:15":                            "viewer",
 		"u-001, room 1, freezing since sometime around 20:15":                  "viewer",
 		"u-001: room 1 froze at 20:15 and has been freezing ever since":        "viewer",
-		"u-001, room 1, freezing until 2027-01-04 21:30":                       "offered",
+		"u-001, room 1, freezing until 2027-01-04 21:30":                       "viewer",
+		"u-001, room 1, freezing until 22:05":                                  "offered",
 		"u-001, room 1, freezing as of 20:15":                                  "offered",
 		"u-001, room 1, froze first at 20:15":                                  "offered",
 		"u-001, room 1, frozen 20:15 - ongoing":                                "offered",
@@ -30,7 +31,7 @@ func TestATroubleWithOneEndIsSoughtAsFarAsItMayHaveLasted(t *testing.T) {
 		"Customer u-001: video in room 1 froze at 20:15":                       "none",
 		"Customer u-002: video in room 1 has been freezing since 20:15":        "offered",
 		"u-002, room 1, since 20:15":                                           "offered",
-		"Customer u-001: video in room 1 was freezing until 21:30":             "offered",
+		"Customer u-001: video in room 1 was freezing until 21:30":             "viewer",
 		"Customer u-001: video in room 1 was freezing from 20:15":              "offered",
 		"Customer u-001: video in room 1 started freezing at 20:15":            "offered",
 	} {

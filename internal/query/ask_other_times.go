@@ -38,7 +38,17 @@ func (d *Service) otherTimes(ctx context.Context, q *inquiry, s *subject, readin
 	if q.ticket.Terse() {
 		budget = terseSearched
 	}
-	searched := readings.Around(s.id, s.span, budget)
+	stays := readings.StaysIn(s.id)
+	// In a large room the plain form reads no lane that rests at its time, and so may not know the person's other stays.
+	if readings.Plain() && s.guessed != nil && s.guessed.Lanes > 1 {
+		stays = nil
+		for i := range s.guessed.People {
+			if stay := s.guessed.People[i].Stay(); stay.Overlaps(s.span) {
+				stays = append(stays, stay.Span)
+			}
+		}
+	}
+	searched := ticketparse.LikeliestParts(stays, s.span, budget)
 	list := &verdict.OtherTimes{Incomplete: true}
 	for _, span := range searched {
 		list.Searched = append(list.Searched, verdict.Searched(span))

@@ -16,6 +16,8 @@ import (
 type inquiry struct {
 	ticket *ticketparse.Ticket
 	times  *ticketparse.Times
+	// tie gives a ticket its times.
+	tie func(*ticketparse.Ticket) (*ticketparse.Times, error)
 	// written is when the ticket was written, in Unix ms. It is 0 for now, and asking later is then another question.
 	written int64
 	// awaited says that some room's reports from before that time can still come.
@@ -63,6 +65,9 @@ func (o *outcome) err() error {
 
 // settle tries the ids that may be the room, likeliest first, and then the rooms that the person was in.
 func (d *Service) settle(ctx context.Context, q *inquiry) (*ticketparse.Readings, error) {
+	if err := d.heedIDs(ctx, q); err != nil {
+		return nil, err
+	}
 	var unknown []unknownRoom
 	var absent *ticketparse.Readings
 	var noPerson, unmarked error

@@ -2,6 +2,7 @@ package query_test
 
 import (
 	"fmt"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -50,7 +51,7 @@ func TestAReadingsZoneCanBeGivenAsTheZone(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if again, err := agent.Ask(t.Context(), text, first.Reading.Zone, query.Options{}); err != nil || *again.Reading != *first.Reading {
+		if again, err := agent.Ask(t.Context(), text, first.Reading.Zone, query.Options{}); err != nil || !reflect.DeepEqual(again.Reading, first.Reading) {
 			t.Errorf("in %s, it gave %v, %v", first.Reading.Zone, again, err)
 		}
 	}

@@ -110,7 +110,7 @@ func TestNoTicketIsMisreadAndFewNeedAQuestion(t *testing.T) {
 			path := filepath.Join(dir, pattern)
 			t.Run(path, func(t *testing.T) {
 				t.Parallel()
-				expectNoMisreading(t, service, labelledTickets(t, path), 8)
+				expectNoMisreading(t, service, labelledTickets(t, path), 8, retyped)
 			})
 		}
 	}
@@ -121,7 +121,7 @@ func TestNoTicketIsMisreadAndFourFreshOnesInFiveAreAnswered(t *testing.T) {
 	for _, dir := range []string{"testdata/tickets/four-days", "testdata/tickets/overlapping"} {
 		t.Run(dir, func(t *testing.T) {
 			t.Parallel()
-			expectNoMisreading(t, serviceOf(t, dir), labelledTickets(t, filepath.Join(dir, "fresh/*.jsonl")), 5)
+			expectNoMisreading(t, serviceOf(t, dir), labelledTickets(t, filepath.Join(dir, "fresh/*.jsonl")), 5, retyped)
 		})
 	}
 }
@@ -161,10 +161,10 @@ func (k *labelledTicket) meant(r ticketparse.Reading) ticketparse.Finding {
 	return ticketparse.Finding{Episodes: []apierr.Episode{{Start: want.Covers[0], End: want.Covers[0] + 5000}}}
 }
 
-// expectNoMisreading reads each ticket, in each way of retyping it, first with no episode anywhere and then with the one that it means.
+// expectNoMisreading reads each ticket, in each of some ways of retyping it, first with no episode anywhere and then with the one that it means.
 // At most one ticket in oneIn may get a needless question, and half as many if they are as written and have their episode.
-func expectNoMisreading(t *testing.T, service *query.Service, tickets []labelledTicket, oneIn int) {
-	for how, retype := range retyped {
+func expectNoMisreading(t *testing.T, service *query.Service, tickets []labelledTicket, oneIn int, ways map[string]func(string) string) {
+	for how, retype := range ways {
 		t.Run(how, func(t *testing.T) {
 			t.Parallel()
 			var questions []string

@@ -169,7 +169,7 @@ func (m *message) mayOwnTime(o *option) string {
 	}
 	// "At 20:47 I wrote in the chat that it froze"
 	for i := o.end + 1; i < m.sentenceOf(c).end && !plainTrouble(m.tokens[i]) && m.tokens[m.sentenceOf(c).first].is(at); i++ {
-		if m.tokens[i].is(errand, says, reports) && m.prev(i).is(writer) && m.tokens[i].key != "noticed" && !m.tokens[i].is(loses, perceives) && (told < 0 || told > i) {
+		if (m.tokens[i].is(errand, says, reports) || m.pastTense(i)) && m.prev(i).is(writer) && m.tokens[i].key != "noticed" && !m.tokens[i].is(loses, perceives) && (told < 0 || told > i) {
 			return m.tokens[i].text
 		}
 	}

@@ -96,10 +96,7 @@ func (r *Split) Choose(people []Person, t *Times) (*Readings, error) {
 				return nil, r.Ambiguous(people, true)
 			}
 			p := &present[0]
-			if doubt := cmp.Or(p.doubt, r.unusedName(p)); doubt != "" {
-				err := apierr.New(apierr.Ambiguous, "The trouble may be that of %s, or of somebody else (%q). Confirm that, or give the other person's name or participant id.", p.label(), doubt)
-				others := Candidates(keep(p.company, func(other *Person) bool { return other.Participant != p.Participant }))
-				err.Candidates = append(Candidates(present), others[:min(len(others), MaxCandidates-1)]...)
+			if err := r.confirm(p); err != nil {
 				return nil, err
 			}
 			return r.readings(&present[0], t, unheard), nil
@@ -110,6 +107,21 @@ func (r *Split) Choose(people []Person, t *Times) (*Readings, error) {
 		return nil, r.Ambiguous(people, false)
 	}
 	return r.readings(&people[0], t, false), nil
+}
+
+// confirm returns the question to ask if the ticket may be somebody else's.
+func (r *Split) confirm(p *Person) error {
+	var err *apierr.Error
+	if p.secondHand {
+		err = apierr.New(apierr.Ambiguous, "%s is named only in a quotation or a label, so the ticket may be somebody else's. Confirm the person, or give the writer's name or participant id.", p.label())
+	} else if doubt := cmp.Or(p.doubt, r.unusedName(p)); doubt != "" {
+		err = apierr.New(apierr.Ambiguous, "The trouble may be that of %s, or of somebody else (%q). Confirm that, or give the other person's name or participant id.", p.label(), doubt)
+	} else {
+		return nil
+	}
+	others := Candidates(keep(p.company, func(other *Person) bool { return other.Participant != p.Participant }))
+	err.Candidates = append([]apierr.Candidate{p.Candidate}, others[:min(len(others), MaxCandidates-1)]...)
+	return err
 }
 
 // Ambiguous returns the refusal for a mention that fits several people. More says that they are only some.

@@ -31,7 +31,7 @@ type date struct{ year, month, day int }
 var numericDate = regexp.MustCompile(`^(?:(\d{4})[-/.](\d\d?)[-/.](\d\d?)|(\d\d?)([-/.])(\d\d?)[-/.](\d{4}|\d\d)|(\d\d?)(/)(\d\d?))$`)
 
 // takeDates reads the dates, before their numbers can be taken for times.
-func (m *message) takeDates() { m.takeEach(m.numericDateAt, m.writtenDateAt) }
+func (m *message) takeDates() { m.takeEach(m.numericDateAt, m.writtenDateAt, m.dayOfEventAt) }
 
 // takeDays reads the other days.
 func (m *message) takeDays() {
@@ -271,6 +271,17 @@ func daysNear(key string) (near []string) {
 		}
 	}
 	return near
+}
+
+// dayOfEventAt reads "day 2", which counts from the start of an event and so is no day in particular.
+func (m *message) dayOfEventAt(i int) *day {
+	_, isNumbered := m.next(i + 1).number(2)
+	// "Monday night 8" and "all day 9 pm" give a time, and "day 4 Jan" a date.
+	otherwise := m.prev(i).is(weekday, daysAgo) || m.token(i+2).piece || m.next(i+2).is(unit, meridiem, oclock, month)
+	if m.tokens[i].meaning[unit] != 86400 || !isNumbered || otherwise {
+		return nil
+	}
+	return &day{extent: extent{i, i + 2}, role: roleFirm}
 }
 
 // dayOfMonthAt reads "on the 3rd" and "Sunday 3".

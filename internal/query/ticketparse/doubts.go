@@ -22,6 +22,11 @@ func (r *Split) marked(m *message, p *Person) *message {
 	// If the agent has chosen the person, the roster was not searched.
 	if fitting == 0 && len(r.phrases) > 0 && r.phrases[0].standing <= inProse {
 		fitting = r.phrases[0].words.meaningful()
+		for _, named := range r.phrases {
+			if named.shows {
+				fitting |= named.words.meaningful() << named.offset
+			}
+		}
 	}
 	for _, s := range p.Stays {
 		if !strings.Contains(rooms, s.Room) {
@@ -84,9 +89,12 @@ func (m *message) tellsOfOther(o *option) string {
 	if told := m.troubleIn(c); told >= 0 {
 		// "It did not freeze at 20:14", and "I told the teacher about the freeze at 20:47"
 		spokenOf := m.prev(told).key == "the" || m.prev(told-1).key == "the" && !m.tokens[told].is(freezes) && !m.prev(told).is(media)
+		if words := m.takesBack(o); words != "" {
+			return words
+		}
 		for i := c.first; i < max(told, o.first); i++ {
 			t := &m.tokens[i]
-			if !t.used && i != told && (t.is(denies) && !t.is(well) || i > told && t.is(aside, errand) && !t.is(trouble) || spokenOf && m.pastTense(i) && !t.is(happens, starts, plea)) {
+			if !t.used && i != told && (t.is(denies) && !t.is(well) || i > told && t.is(aside, errand) && !t.is(trouble) || spokenOf && (m.pastTense(i) || t.key == "noticed") && !t.is(happens, starts, plea)) {
 				return t.text
 			}
 		}
@@ -95,6 +103,10 @@ func (m *message) tellsOfOther(o *option) string {
 	next := m.clauseAt(c.end)
 	if m.token(c.end).is(meanwhile, then) && m.token(c.end).sentence == m.tokens[o.first].sentence && m.troubleIn(next) >= 0 && !o.round() {
 		return ""
+	}
+	// A clause that goes on from another with a verb of its own tells of a further event: "it froze, and I finally got the picture at 20:30".
+	if verb := m.firstWord(extent{c.first, o.first}, m.isOwnVerb); verb != "" && o.shifted == 0 && (m.tokens[c.first].is(conjunction) || m.hasKind(extent{m.sentenceOf(c).first, c.first}, freezes)) {
+		return verb
 	}
 	// A ticket is about a trouble. If no word for one is known, the time is that of the one thing that it tells of.
 	if !m.hasKind(m.all(), trouble) && (!o.round() || m.hasKind(c, media)) && !m.hasKind(c, aside, errand) {
@@ -118,6 +130,27 @@ func (m *message) tellsOfOther(o *option) string {
 		}
 	}
 	return ""
+}
+
+// takesBack returns a denial after a time by which it may not be the ticket's: "the glitch at 19:10 didn't bother me"
+// beside another time, or "at 20:47 (not the time of the freeze)".
+func (m *message) takesBack(o *option) string {
+	own := m.clauseOf(o.extent)
+	if rest := (extent{o.end, own.end}); len(m.moments) > 1 && m.saysNo(rest) {
+		return m.quote(rest)
+	}
+	for c, end := m.clauseAt(own.end), m.sentenceOf(own).end; c.first < c.end && c.first < end; c = m.clauseAt(c.end) {
+		if m.tokens[c.first].key == "not" && m.troubleIn(c) >= 0 {
+			return m.quote(c)
+		}
+	}
+	return ""
+}
+
+// isOwnVerb reports whether the token at i is a past tense that tells of something else than the trouble, its start or a complaint.
+func (m *message) isOwnVerb(i int) bool {
+	t := &m.tokens[i]
+	return (m.pastTense(i) || t.key == "got") && !t.is(starts, instance, happens, reports)
 }
 
 func (m *message) pastTense(i int) bool {
@@ -214,7 +247,9 @@ func (m *message) stampsText(d *day, o *option) bool {
 	if slices.Contains(o.days, d) || quotes && m.troubleIn(extent{c.first, d.first}) < 0 && m.troubleIn(c) >= 0 {
 		return counts && quotes
 	}
-	written := m.hasKind(c, errand, filed) || !m.hasKind(c, writer, denies, event) && len(d.weekdays) < 2
+	// "I drafted this on Monday"
+	ofThisText := m.tokens[c.first].is(writer) && m.next(c.first+2).key == "this"
+	written := ofThisText || m.hasKind(c, errand, filed) || !m.hasKind(c, writer, denies, event) && len(d.weekdays) < 2
 	return counts && written && !d.orName && !m.hasKind(c, well, trouble)
 }
 
@@ -300,11 +335,21 @@ func (m *message) pointsToDay(o *option) string {
 			return t.text
 		// A day or a night that the time's sentence describes in any words: "on the opening day", "on quiz night".
 		case t.sentence == m.tokens[o.first].sentence && (t.key == "day" || t.is(dayPart) && m.prev(i).unknown() && !m.prev(i).used),
-			t.is(ordinal, previous, recent, count) && (follows.is(event, dayPart, count, of) || follows.meaning[unit] == 86400), isNumber(t.text) && len(t.text) == 1 && m.prev(i).is(event):
+			t.is(ordinal, previous, recent, count) && (follows.is(event, dayPart, count, of) || follows.meaning[unit] == 86400), m.numbersOccasion(i):
 			return t.text
 		}
 	}
 	return ""
+}
+
+// numbersOccasion reports whether the token at i may count meetings from the first, as in "part 3", "session #2" and "Day-1".
+func (m *message) numbersOccasion(i int) bool {
+	t, lead := &m.tokens[i], m.prev(i)
+	if word, count, joined := strings.Cut(t.key, " "); joined && len(count) == 1 && isNumber(count) {
+		return inAnyLanguage(word, unit, event)
+	}
+	counts := lead.is(event, shown, dayPart, period) || lead.unknown() && !lead.labels
+	return len(t.key) == 1 && isNumber(t.key) && counts && !m.next(i+1).is(unit, figure)
 }
 
 // besideZone reports whether the token at i stands within a few words of a zone, which it may make into another: "EST (Sydney)".

@@ -12,8 +12,8 @@ type message struct {
 	sender, sent string
 	// locations are the values of its LocationHeader, and the flags in it in the same form.
 	locations []string
-	// quoted says that it stands below another, and forwarded that the other passes it on.
-	quoted, forwarded bool
+	// quoted says that it stands below another.
+	quoted bool
 	// foreign says that it is not in English, and further that it is in a language of which few words are known.
 	foreign, further bool
 	// cased says that the writer uses both capitals and small letters, so that they tell names from prose.
@@ -44,15 +44,16 @@ var (
 	header = regexp.MustCompile(`(?i)^\*?(?:(` + fromHeader + `)|(` + sentHeader + `)|(` + subjectHeader + `)|` + otherHeader + `) ?:\*?\s*(.*)`)
 	// runOnHeader finds the headers of a mail that has lost its line breaks.
 	runOnHeader = regexp.MustCompile(`\s(Sent|Date|To|Cc|Subject): `)
-	divider     = regexp.MustCompile(`(?i)^[-_ ]*(?:begin )?(?:(forwarded message|weitergeleitete nachricht|message transféré|mensaje reenviado)|original message|ursprüngliche nachricht|message d'origine|mensaje original)[-_: ]*$`)
+	divider     = regexp.MustCompile(`(?i)^[-_ ]*(?:begin )?(?:forwarded message|weitergeleitete nachricht|message transféré|mensaje reenviado|original message|ursprüngliche nachricht|message d'origine|mensaje original)[-_: ]*$`)
 	// attribution is "On DATE, NAME wrote:". The date ends with its time of day.
 	attribution = regexp.MustCompile(`(?i)(?:^|\s)(?:on|am|le|el) (.{0,40}\d{4}.{0,12}?\d:\d\d(?::\d\d)?(?:\s?[ap]m)?(?: [+-]\d{4})?|.{0,30}\d{4}),? (?:(.{1,120}?) (?:wrote|a écrit|escribió) ?|(?:uhr )?schrieb (.{1,120}?)):`)
-	undated     = regexp.MustCompile(`(?i)^(.{1,80}) (?:wrote|writes|schrieb|a écrit|escribió) ?:$`)
-	formField   = regexp.MustCompile(`^[\pL ]{1,30}: \S`)
+	// inAnyWording is the same in any language: a date, a sender with an address, and a colon at the end.
+	inAnyWording = regexp.MustCompile(`^(.{0,40}\d{4}.{0,12}?\d:\d\d),? (.{1,120}?<[^<> ]+@[^<> ]+>)(\z)?[^:]{0,30}:$`)
+	undated      = regexp.MustCompile(`(?i)^(.{1,80}) (?:wrote|writes|schrieb|a écrit|escribió) ?:$`)
+	formField    = regexp.MustCompile(`^[\pL ]{1,30}: \S`)
 	// receivedAt is a desk's stamp, and not a mail server's line, which names hosts and has a semicolon.
-	receivedAt  = regexp.MustCompile(`(?i)^\*?received ?:[^;]*\d[:h]\d\d[^;]*$`)
-	forwardMark = regexp.MustCompile(`(?i)^(?:fwd?|wg|tr|rv):`)
-	anyClock    = regexp.MustCompile(`\d[:h]\d\d`)
+	receivedAt = regexp.MustCompile(`(?i)^\*?received ?:[^;]*\d[:h]\d\d[^;]*$`)
+	anyClock   = regexp.MustCompile(`\d[:h]\d\d`)
 )
 
 var (
@@ -77,20 +78,19 @@ func withoutDeskNumbers(text string) string {
 }
 
 // splitThread returns a ticket's messages, newest first.
-func splitThread(text string) []*message {
+func splitThread(text string, ids []string) []*message {
 	thread := []*message{{}}
 	bodies := []string{""}
-	open := func(forwarded bool) *message {
+	open := func() *message {
 		last := thread[len(thread)-1]
 		if last.sender != "" || strings.TrimSpace(bodies[len(bodies)-1]) != "" {
-			last = &message{quoted: true, forwarded: last.forwarded}
+			last = &message{quoted: true}
 			thread, bodies = append(thread, last), append(bodies, "")
 		}
-		last.forwarded = last.forwarded || forwarded
 		return last
 	}
 	lines, depths := unquote(text)
-	depth, passesOn := 0, forwardMark.MatchString(strings.TrimSpace(text))
+	depth := 0
 	noHeadersUntil := 0 // the end of some lines that look like headers and are no mail's
 	for i := 0; i < len(lines); i++ {
 		line := lines[i]
@@ -104,7 +104,7 @@ func splitThread(text string) []*message {
 		}
 		// A form may end with "From: Anna".
 		if len(block) > 1 || len(block) == 1 && (i == 0 || i+1 < len(lines)) {
-			m := open(passesOn)
+			m := open()
 			for _, h := range block {
 				switch {
 				case h[1] != "":
@@ -117,14 +117,13 @@ func splitThread(text string) []*message {
 					m.sent = h[4]
 				case h[2] != "", h[3] != "":
 					bodies[len(bodies)-1] += h[4] + ".\n"
-					passesOn = passesOn || forwardMark.MatchString(h[4])
 				}
 			}
 			i, depth = i+len(block)-1, depths[i]
 			continue
 		}
-		if mark := divider.FindStringSubmatch(line); mark != nil {
-			open(mark[1] != "")
+		if divider.MatchString(line) {
+			open()
 			continue
 		}
 		// A long attribution is broken before its last word.
@@ -134,16 +133,16 @@ func splitThread(text string) []*message {
 		}
 		if quote := findAttribution(line); quote != nil {
 			bodies[len(bodies)-1] += line[:quote[0]] + "\n"
-			m := open(false)
+			m := open()
 			m.sent, m.sender = line[quote[2]:quote[3]], line[max(quote[4], quote[6]):max(quote[5], quote[7])]
 			line, depth = line[quote[1]:], -1
 		} else if writer := undated.FindStringSubmatch(line); writer != nil && i+1 < len(lines) && depths[i+1] > depths[i] {
-			open(false).sender = writer[1]
+			open().sender = writer[1]
 			thread[len(thread)-1].quoted, line, depth = true, "", -1
 		} else if line != "" {
 			switch {
 			case depths[i] > depth && depth >= 0:
-				open(false).quoted = true
+				open().quoted = true
 			case depths[i] == 0 && depth > 0:
 				// An answer below the quotation is the newest message's.
 				if thread[0].quoted || thread[0].sent != "" && bodies[0] != "" && len(thread) == 1 {
@@ -158,7 +157,7 @@ func splitThread(text string) []*message {
 		bodies[len(bodies)-1] += line + "\n"
 	}
 	for i, m := range thread {
-		m.setText(bodies[i])
+		m.setText(bodies[i], ids...)
 	}
 	return thread
 }
@@ -166,6 +165,9 @@ func splitThread(text string) []*message {
 func findAttribution(line string) []int {
 	lower := strings.ToLower(line)
 	if !slices.ContainsFunc([]string{"wrote", "schrieb", "écrit", "escribió"}, func(verb string) bool { return strings.Contains(lower, verb) }) {
+		if strings.HasSuffix(line, ":") && strings.Contains(line, "@") {
+			return inAnyWording.FindStringSubmatchIndex(line)
+		}
 		return nil
 	}
 	return attribution.FindStringSubmatchIndex(line)
@@ -211,14 +213,14 @@ func isLocation(header []string) bool {
 // signatureMark is the line of dashes above a signature.
 var signatureMark = regexp.MustCompile(`(?m)^(?:--|__+|—)$`)
 
-func (m *message) setText(text string) {
+func (m *message) setText(text string, ids ...string) {
 	body, signature := text, ""
 	if mark := signatureMark.FindStringIndex(text); mark != nil {
 		body, signature = text[:mark[0]], text[mark[1]:]
 	}
 	m.locations = append(m.locations, flagsIn(text)...)
-	words := tokenize(body)
-	for _, t := range tokenize(signature) {
+	words := tokenize(body, ids...)
+	for _, t := range tokenize(signature, ids...) {
 		t.signature = true
 		words = append(words, t)
 	}

@@ -35,6 +35,8 @@ type moment struct {
 	length time.Duration
 	// goesOn says that the trouble began then and has no end in the text, as in "since 20:00".
 	goesOn bool
+	// ends says that the trouble went on until then.
+	ends bool
 	// maybeOnset says that it was set aside only because no known word tells of a trouble since then.
 	maybeOnset bool
 	// anchor is the moment that a shift counts from, whose day and zone it shares.

@@ -23,7 +23,7 @@ const (
 	alone
 	// inProse opens a clause, as in "Anna joined room 7731".
 	inProse
-	// relayer wrote a mail above the one that tells of the trouble.
+	// relayer wrote the newest mail, above the one that tells of the trouble.
 	relayer
 	// unplaced stands in the prose, and nothing says as what.
 	unplaced
@@ -46,13 +46,19 @@ type phrase struct {
 	afterWriter bool
 	// denied marks "not Anna".
 	denied bool
+	// borrowed says that it is not among the complainant's own words: it is a speaker's label, another speaker's word, or a motto's author.
+	borrowed bool
+	// addressed says that the writer greets or thanks them.
+	addressed bool
+	// besideWriter says that it stands in the prose of a writer who gives the trouble as their own.
+	besideWriter bool
 	// cleared says that the text shows them not to be the complainant, and acts that it stands where only a person would.
 	cleared, acts bool
-	// below says that it stands below the writer's name, where a title or a firm would.
-	below bool
 	// first is its first token, and signs says that it is a full name that stands after the text.
 	first int
 	signs bool
+	// signer says that it begins a line, and can be nothing but a name. "Blessings," ends in a comma.
+	signer bool
 	// proper says that it can only be a person's name.
 	proper bool
 }
@@ -65,8 +71,6 @@ type voice struct {
 	firstPerson, suffered bool
 	// noun and pronoun are words for a third party.
 	noun, pronoun string
-	// forOther says that they write on behalf of somebody, and give the trouble as that person's.
-	forOther bool
 }
 
 var honorific = regexp.MustCompile(`(?:さん|さま|様|です|先生|女士|小姐|님|씨)$`)
@@ -137,6 +141,7 @@ func (m *message) phrases() (found []phrase, v voice) {
 	told, end := len(m.tokens), 0
 	capitals, greeted, scene, signs := false, "", m.scene(), false
 	scene.noteThirdParties(&v)
+	byOthers, joinsIn := m.spokenByOthers(), m.joinsIn()
 	for i := range m.tokens {
 		t := &m.tokens[i]
 		if !t.signature && (t.used || t.is(trouble)) {
@@ -160,6 +165,10 @@ func (m *message) phrases() (found []phrase, v voice) {
 		p.shows = p.shows || m.stills(e.end)
 		p.tells = p.tells && (m.next(e.end).key != "had" || m.next(e.end+1).key != "to")
 		p.afterWriter = p.afterWriter || m.speaksOfWriter(e)
+		p.borrowed = joinsIn || byOthers(i) || m.creditsSaying(i)
+		p.addressed = p.standing == bystander && i < end && scene.addressed(scene.around(e))
+		inText := p.standing >= inProse && !signs && !m.tokens[i].signature
+		p.besideWriter = scene.struck && inText && (scene.clears(e) || m.clauseHas(e.end, suffers) && !scene.isQuoted(e))
 		p.denied = m.prev(i).key == "not"
 		p.prose = capitals && small(m.tokens[i].text) && !p.address && !hasDigit(m.tokens[i].text)
 		// "I got a spinning circle" is not signed.
@@ -169,8 +178,8 @@ func (m *message) phrases() (found []phrase, v voice) {
 		p.cleared = scene.clears(e) && (p.standing > alone || p.standing == declared && !m.prev(i).is(label)) || p.denied
 		// What stands below the writer's name is a title or a firm.
 		p.cleared = p.cleared || i >= end && p.standing > trailing && signs
-		p.below = i >= end && signs && !m.token(i-1).is(greeting, footer, signOff) && (m.tokens[e.end-1].owns || !ofWork(m.token(e.end-1)) && !ofWork(m.next(e.end)))
 		p.acts, p.first, p.proper = m.acts(e), i, scene.isProperName(e)
+		p.signer = m.allStrange(e) && m.tokens[i].pause == newLine && m.token(e.end).opener != ','
 		p.signs = (p.standing == signed || p.standing == trailing) && m.looksLikeFullName(e)
 		for j := e.first - 1; j <= e.end; j++ {
 			inside := j >= e.first && j < e.end
@@ -182,7 +191,7 @@ func (m *message) phrases() (found []phrase, v voice) {
 		if m.token(i - 1).is(greeting) {
 			greeted = m.tokens[i].key
 		} else if p.standing == signed && m.tokens[i].key == greeted && m.tokens[i].pause == space {
-			p.standing, p.cleared = bystander, true
+			p.standing, p.cleared, p.addressed = bystander, true, true
 		}
 		found, i, signs = append(found, p), e.end-1, signs || p.standing == signed || p.standing == trailing
 	}
@@ -208,7 +217,7 @@ func (m *message) unharmed(i int) bool {
 func (m *message) runFrom(i int) extent {
 	e := extent{i, i + 1}
 	single := func(t *token) bool {
-		return strings.Contains(t.text, "@") || hasDigit(t.text) && strings.ContainsAny(t.text, "-_")
+		return t.id || strings.Contains(t.text, "@") || hasDigit(t.text) && strings.ContainsAny(t.text, "-_")
 	}
 	for e.end < i+8 && m.next(e.end).text != "" && m.nameLike(e.end, true) && !m.token(e.end-1).owns && !single(m.token(e.end)) && !single(m.token(i)) {
 		// A verb is no part of the name that follows it, but "van" is.
@@ -357,6 +366,8 @@ func senderPhrases(sender string, s standing) (found []phrase) {
 		if strings.Contains(t.text, "@") {
 			found = append(found, phrase{standing: s, words: Mention{wordOf(&t, false)}, address: true})
 		} else if len(found) == 0 && len(named.words) < 8 && t.opener != '(' && !(&token{meaning: languages()[0][t.key]}).is(title) {
+			// In "Anna via Helpdesk" and "Tom on behalf of Rita", the mail only comes through them.
+			named.borrowed = named.borrowed || len(named.words) > 1 && inAnyLanguage(t.key, grammar, forOther) && !inAnyLanguage(t.key, alsoName) && !particle.MatchString(t.key)
 			named.standing, named.words = s, append(named.words, wordOf(&t, false))
 		}
 	}
@@ -372,59 +383,38 @@ type cast struct {
 	voice
 	// addresses are the mail addresses in the message that tells of the trouble, and in its From header.
 	addresses []string
-	// forwarded says that the relayers have forwarded the complaint.
-	forwarded bool
-	// passedOn says that they add nothing to a mail whose sender tells of their own trouble.
-	passedOn bool
-	// joinsIn is a word by which a newer mail tells of its own writer's trouble, as "me too" does.
-	joinsIn string
-	// nameless is the first clause of a quoted complaint that has neither a sender nor a signature. Whoever quotes it need not have written it.
-	nameless string
 	// messages are the one that tells of the trouble, which is last, and those above it.
 	messages []*message
 }
 
 func (c *cast) source() *message { return c.messages[len(c.messages)-1] }
 
-// castOf returns the names in the message that tells of the trouble, and the writers of those above it.
+// castOf returns the names of a thread. Only those in the message that tells of the trouble keep their standing.
 func castOf(thread []*message, source int) (c cast) {
 	m := thread[source]
 	c.phrases, c.voice = m.phrases()
-	c.phrases, c.forwarded = append(senderPhrases(m.sender, introduced), c.phrases...), m.forwarded
+	c.phrases, c.messages = append(senderPhrases(m.sender, introduced), c.phrases...), thread[:source+1]
 	for _, t := range slices.Concat(tokenize(m.sender), m.tokens) {
 		if strings.Contains(t.text, "@") {
 			c.addresses = append(c.addresses, t.text)
 		}
 	}
-	unsigned := !slices.ContainsFunc(c.phrases, func(p phrase) bool { return p.standing <= alone })
-	if unsigned && source > 0 && len(m.tokens) > 0 {
-		c.nameless = m.quote(m.clauseAt(0))
-	}
-	c.messages = thread[:source+1]
 	for i, other := range thread {
 		if i == source {
 			continue
 		}
 		phrases, v := other.phrases()
 		// What a newer mail takes back may be whose trouble it was.
-		settled := c.suffered && (i > source || other.find(correction, retracts, mistaken) == nil)
-		if !settled {
+		if !c.suffered || i < source && other.find(correction, retracts, mistaken) != nil {
 			c.noun = cmp.Or(c.noun, v.noun)
 		}
-		if i < source && (!unsigned || m.forwarded) {
-			c.joinsIn = cmp.Or(c.joinsIn, other.ownTrouble(v, m.forwarded))
-		}
-		// One who tells of nothing of their own only passes it on.
-		c.passedOn = c.passedOn || i == 0 && source == 1 && c.suffered && m.sender != "" && !v.firstPerson && other.find(trouble, too, media) == nil && (m.forwarded || other.find(passes) != nil)
 		for _, p := range append(senderPhrases(other.sender, introduced), phrases...) {
-			switch {
-			// An answer that only gives the time is about whoever the mails below it are.
-			case i > source || p.standing > trailing:
-				p.standing, p.cleared, p.below = bystander, p.cleared || p.standing <= trailing || settled, false
-			case !unsigned || m.forwarded:
+			if i == 0 && p.standing <= trailing {
 				p.standing = relayer
+			} else {
+				p.standing = bystander
 			}
-			p.first, p.signs, p.proper = 0, false, false
+			p.first, p.signs, p.proper, p.besideWriter, p.acts = 0, false, false, false, p.acts && i < source
 			c.phrases = append(c.phrases, p)
 		}
 	}
@@ -438,18 +428,6 @@ func castOf(thread []*message, source int) (c cast) {
 	}
 	slices.SortStableFunc(c.phrases, func(a, b phrase) int { return int(a.standing - b.standing) })
 	return c
-}
-
-// ownTrouble returns a word by which a mail above a complaint says that its writer had the trouble as well.
-// Above a mail that is only quoted, more trouble with no "too" is that of the same writer.
-func (m *message) ownTrouble(v voice, forwards bool) string {
-	for i := range m.tokens {
-		t := &m.tokens[i]
-		if t.is(too) && (m.clauseHas(i, writer, suffers, here) || m.clauseHas(i, trouble) && v.firstPerson) || forwards && v.suffered && t.is(suffers) {
-			return t.text
-		}
-	}
-	return ""
 }
 
 // mention returns the words to ask the lanes for, likeliest first, and drops the phrases for which there is no room.

@@ -9,7 +9,7 @@ import (
 
 // "Since 20:00" and "until 20:30" give one end of a trouble. The few minutes around that end may well have no episode.
 
-// takeOpenEnds marks the times from which a trouble went on.
+// takeOpenEnds marks the times from which a trouble went on, and those until which it did.
 func (m *message) takeOpenEnds() {
 	for _, o := range m.moments {
 		// In "I have been watching since 20:00, and it just froze", the other time is the trouble's.
@@ -18,8 +18,19 @@ func (m *message) takeOpenEnds() {
 			// To deny anything but a trouble, as in "it does not work", is to tell of one.
 			o.role, o.maybeOnset = roleAside, o.role > roleAside || m.saysNo(c) && m.troubleIn(c) < 0
 		}
-		o.goesOn = o.role > roleAside && o.lasts == 0 && o.length == 0 && (m.ledBy(o, since) || m.everSince(o))
+		open := o.role > roleAside && o.lasts == 0 && o.length == 0
+		o.goesOn = open && (m.ledBy(o, since) || m.everSince(o) || m.runsOn(o))
+		// "It was fine until 19:30" gives the trouble's start.
+		c := m.clauseOf(o.extent)
+		o.ends = open && !o.goesOn && !hasRival && m.ledBy(o, to) && m.troubleIn(extent{c.first, o.first}) >= 0 && !m.saysNo(c) && !m.hasKind(c, well, unit, length)
 	}
+}
+
+// runsOn reports whether the words after a time leave the trouble no end: "from 20:20 onwards", "from 20:30 until I left".
+func (m *message) runsOn(o *moment) bool {
+	follows := m.next(o.end)
+	noClockFollows := follows.is(to) && len(m.moments) == 1 || follows.key == "on" && m.next(o.end+1).text == ""
+	return strings.HasPrefix(follows.key, "onward") || noClockFollows && m.ledBy(o, from)
 }
 
 // affirmsTrouble reports whether a clause tells of a trouble, and not of the time without one: "I haven't had a freeze", "the first freeze".
@@ -83,6 +94,16 @@ func (t *Times) onward(span clock.Span, stays []clock.Span) clock.Span {
 	for _, stay := range stays {
 		if there := stay.Intersect(reach); !there.Empty() {
 			span.To = max(span.To, (there.To+minute-1)/minute*minute)
+		}
+	}
+	return span
+}
+
+// backward lengthens a span to the start of the person's stay, as far as one verdict reaches.
+func backward(span clock.Span, stays []clock.Span) clock.Span {
+	for _, stay := range merge(stays) {
+		if stay.Overlaps(span) {
+			span.From = min(span.From, max(stay.From/minute*minute, span.To-hour))
 		}
 	}
 	return span

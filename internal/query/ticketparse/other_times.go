@@ -18,14 +18,19 @@ const (
 	dayOff = 20 * minute
 )
 
-// Around returns so many ms of the person's stays in a room: those likeliest to be meant if a span is not. They are in order.
-func (rs *Readings) Around(room string, read clock.Span, budget int64) []clock.Span {
-	var stays, pieces []clock.Span
+// StaysIn returns when the person was in a room, as far as the ticket has looked.
+func (rs *Readings) StaysIn(room string) (stays []clock.Span) {
 	for _, stay := range rs.presence {
 		if stay.Room == room {
 			stays = append(stays, stay.Span.Span)
 		}
 	}
+	return stays
+}
+
+// LikeliestParts returns so many ms of some stays: those likeliest to be meant if the span that was read is not. They are in order.
+func LikeliestParts(stays []clock.Span, read clock.Span, budget int64) []clock.Span {
+	var pieces []clock.Span
 	for _, stay := range merge(stays) {
 		stay = stay.Intersect(read.Widen(daysAround*oneDay, daysAround*oneDay))
 		for from := stay.From; from < stay.To; from += pieceSearched {

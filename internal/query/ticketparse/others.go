@@ -141,7 +141,6 @@ func (m *message) acts(e extent) bool {
 
 // noteThirdParties notes the words for somebody without a name who may be the complainant.
 func (s *scene) noteThirdParties(v *voice) {
-	var behalf, theirs bool
 	for i := range s.tokens {
 		t, lead, e := &s.tokens[i], s.prev(i), extent{i, i + 1}
 		switch {
@@ -150,19 +149,18 @@ func (s *scene) noteThirdParties(v *voice) {
 		case s.struck && t.is(forOther) && (strings.HasPrefix(t.key, "asked") || strings.HasSuffix(t.key, " told")):
 		// "On behalf of", and "her account"
 		case t.is(forOther), t.is(identity) && (lead.owns || lead.is(third)):
-			v.pronoun, behalf = t.text, behalf || t.is(forOther)
+			v.pronoun = t.text
 		case s.hearsay(i), s.sharedMachine(i):
 			v.pronoun = t.text
 		// Whoever it stands for is judged where they are named, so it matters only if it has the trouble.
 		case t.is(third):
 			if (s.clauseHas(i, trouble, halts, loses, media, perceives) || lead.is(forWord, label, on) || s.next(i+1).is(label)) && !s.clears(e) {
-				v.pronoun, theirs = t.text, theirs || s.clauseHas(i, trouble)
+				v.pronoun = t.text
 			}
 		case s.somebody(i) && s.involved(i) && !s.clears(e):
 			v.noun = t.text
 		}
 	}
-	v.forOther = behalf && theirs
 }
 
 // hearsay reports whether the token at i shows that the writer may only be passing a trouble on.
@@ -263,44 +261,6 @@ func (m *message) involved(i int) bool {
 	lead := m.prev(m.phraseStart(i, func(t *token) bool { return t.unknown() || t.is(determiner, article, count, few, previous) }))
 	return m.foreign || lead.is(forWord, of, from, label, trouble, fails) || lead.key == "about" || lead.key == "is" || lead.owns || lead.text == "" && m.next(i+1).text == "" ||
 		m.clauseHas(i, trouble, halts, fails, loses, says, reports, attends, joined, event, roomLabel, identity, media, perceives, forOther)
-}
-
-// rivals returns the people, other than those who are accounted for, whom the text names and does not clear.
-// Everyone watches the host, so the host is one only where the text makes them its subject.
-func (r *Split) rivals(people, accounted []Person) (found []Person) {
-	isAccounted := among(accounted)
-	add := func(p Person) {
-		// In a large room a first name fits many, who must not crowd the complainant out of the question.
-		if len(found) < MaxCandidates/2 && !includes(found, &p) {
-			found = append(found, p)
-		}
-	}
-	for _, asSubject := range [...]bool{true, false} {
-		named := r.match(people, func(p *phrase) bool {
-			subject := p.standing == declared || p.standing == alone && !r.suffered
-			return !p.cleared && p.standing >= declared && p.standing != relayer && subject == asSubject
-		}).people
-		var taken []uint64
-		for _, p := range named {
-			if isAccounted(&p) && !slices.Contains(taken, p.Fit.Words) {
-				taken = append(taken, p.Fit.Words)
-			}
-		}
-		for _, p := range named {
-			// A phrase that fits the complainant names nobody else.
-			namesake := slices.ContainsFunc(taken, func(words uint64) bool { return words&p.Fit.Words == p.Fit.Words })
-			if (asSubject || p.Role != "host") && !namesake {
-				add(p)
-			}
-		}
-	}
-	// "Assistant to May Chen" and "pp May Chen" are no firms.
-	for _, p := range r.match(people, func(p *phrase) bool { return p.below && !r.suffered }).people {
-		if p.Fit.Full() && p.Role != "host" && !isAccounted(&p) {
-			add(p)
-		}
-	}
-	return found
 }
 
 // doubted returns a word for somebody who is not in the room or has no name, and who may be the complainant.

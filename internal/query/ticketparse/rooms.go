@@ -206,7 +206,7 @@ func linkedRooms(address string) (ids []string) {
 func (m *message) unnamedRooms() (found []roomGuess) {
 	for i := 0; i < len(m.tokens); i++ {
 		t, end := &m.tokens[i], m.digitGroups(i)
-		if t.used || t.piece || t.signature || strings.Contains(t.text, "@") || m.prev(i).is(figure, denies) || m.next(end).is(figure, unit) && hasDigit(t.text) || m.token(i+1).piece && m.token(i+1).is(unit) {
+		if t.used || t.id || t.piece || t.signature || strings.Contains(t.text, "@") || m.prev(i).is(figure, denies) || m.next(end).is(figure, unit) && hasDigit(t.text) || m.token(i+1).piece && m.token(i+1).is(unit) {
 			continue
 		}
 		add := func(id string, rank int) { found = append(found, roomGuess{id, rank, m, extent{i, end}}) }

@@ -43,6 +43,8 @@ type Ticket struct {
 	Anywhere Split
 	When     When
 
+	// text is what was typed, in plain characters.
+	text string
 	// quotes says that it has several messages.
 	quotes bool
 }
@@ -70,12 +72,17 @@ func Parse(typed string) (*Ticket, error) {
 	if strings.ContainsFunc(text, func(r rune) bool { return unicode.Is(unicode.Hiragana, r) }) {
 		text = inJapanese.ReplaceAllString(text, " $1 $2")
 	}
-	thread := splitThread(withoutDeskNumbers(withEmoji(text)))
+	return parse(withoutDeskNumbers(withEmoji(text)), nil), nil
+}
+
+// parse keeps the ids whole, whatever marks they have.
+func parse(text string, ids []string) *Ticket {
+	thread := splitThread(text, ids)
 	named := make([][]roomGuess, len(thread))
 	for i, m := range thread {
 		named[i] = m.takeNamedRooms()
 	}
-	t := &Ticket{quotes: len(thread) > 1}
+	t := &Ticket{text: text, quotes: len(thread) > 1}
 	var source int
 	t.When, source = readWhen(thread)
 	t.Anywhere.cast = castOf(thread, source)
@@ -108,7 +115,7 @@ func Parse(typed string) (*Ticket, error) {
 	}
 	slices.SortStableFunc(rivals, func(a, b roomGuess) int { return a.rank - b.rank })
 	t.Rivals = t.splits(rivals, thread, source)
-	return t, nil
+	return t
 }
 
 // splits returns those of the first guesses that can be ids, each once.
@@ -169,7 +176,7 @@ func (t *Ticket) InRoom(room string) *Ticket {
 		r = t.Splits[i]
 	}
 	r.Room, r.Rank = room, Named
-	return &Ticket{Splits: []Split{r}, Anywhere: t.Anywhere, When: t.When, quotes: t.quotes}
+	return &Ticket{Splits: []Split{r}, Anywhere: t.Anywhere, When: t.When, text: t.text, quotes: t.quotes}
 }
 
 // NoRoom returns the refusal for a ticket in which no word is a room.

@@ -182,6 +182,8 @@ func (t *Times) spansUpToWriting(o *option, stays []clock.Span, anyDay bool) (fo
 		span := o.around(at)
 		if o.goesOn {
 			span = t.onward(span, stays)
+		} else if o.ends {
+			span = backward(span, stays)
 		}
 		fits := slices.ContainsFunc(stays, span.Overlaps) && !t.afterWriting(at+o.shift.Milliseconds())
 		if fits {

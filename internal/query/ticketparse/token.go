@@ -39,6 +39,8 @@ type token struct {
 	sentence, clause int
 	// used says that it has been read as a room, a time, a day or a zone.
 	used bool
+	// id says that it is known to be a participant's id, and so has no other meaning.
+	id bool
 	// zone says that it has been read as a zone.
 	zone bool
 	// room and name say that it is a word of the room's id or of somebody's name. That is known only once the roster has been searched.
@@ -85,13 +87,14 @@ var (
 	numberPiece = regexp.MustCompile(`^(?:\d{4}-\d\d-\d\d|\d\d?[:.hH]\d\d(?::\d\d(?:[.,]\d+)?)?|\d+|\+\d\d(?::?\d\d)?|[apAP]\.[mM]|\pL+)`)
 )
 
-// tokenize cuts a text into words, and notes what stands between them.
-func tokenize(text string) (tokens []token) {
+// tokenize cuts a text into words, and notes what stands between them. It keeps the ids whole.
+func tokenize(text string, ids ...string) (tokens []token) {
 	next := token{pause: newLine}
 	for text != "" {
 		r, size := utf8.DecodeRuneInString(text)
 		signed := r == '+' && len(text) > 1 && text[1] >= '0' && text[1] <= '9'
-		id := opaqueIDAt(text)
+		known := idAt(text, ids)
+		id := cmp.Or(known, opaqueIDAt(text))
 		if isBlank(r) || id == "" && !signed && strings.ContainsRune(pauses+edges, r) {
 			next.pause, text = max(next.pause, pauseOf(r)), text[size:]
 			if !isBlank(r) {
@@ -122,7 +125,7 @@ func tokenize(text string) (tokens []token) {
 			next.text, next.owns = possessive.ReplaceAllString(word, ""), true
 			next.chunk = next.text
 		}
-		next.key = keyOf(next.text)
+		next.key, next.id = keyOf(next.text), known != ""
 		if id == "" {
 			tokens = append(tokens, pieces(next)...)
 		} else {
@@ -251,7 +254,7 @@ func annotate(words []token, l lexicon) (tokens []token) {
 				text, key = text+" "+words[j].text, key+" "+words[j].key
 			}
 			m, listed := l.lookUp(key)
-			if !listed || j > i && words[j].pause != space || strings.ContainsAny(words[j].text, "@#") {
+			if !listed || words[j].id || j > i && words[j].pause != space || strings.ContainsAny(words[j].text, "@#") {
 				break
 			}
 			if m != nil {

@@ -61,7 +61,7 @@ func (m *message) mayEndName(e extent) bool {
 		return false
 	case e.end > e.first+2:
 		return capital(first) || !m.cased
-	case m.cased && capital(m.tokens[e.first].text):
+	case m.cased && properCase(m.tokens[e.first].text):
 		return properCase(first)
 	}
 	// Where capitals tell nothing, the two words must stand by themselves.
@@ -82,13 +82,15 @@ func (r *Split) longerName(p *Person, parts []string) (longer string) {
 		// In a mail that has lost its line breaks, a job follows the writer's name, and a form's next label any other.
 		m, next := r.source(), bits.Len64(fitting)
 		labelled := m.hasColon(named.first, named.first+len(named.words)+1)
-		if !m.cased || labelled || named.first > 0 && named.standing <= trailing && m.token(named.first).pause != newLine {
+		// A line of a signature has nothing but a name, however it is written.
+		ownLine := named.first > 0 && named.standing <= trailing && m.token(named.first).pause == newLine
+		if !m.cased && !ownLine || labelled || named.first > 0 && named.standing <= trailing && m.token(named.first).pause != newLine {
 			return ""
 		}
 		if next == len(named.words) || named.words[next].Filler {
 			return ""
 		}
-		if typed := named.words[next].Typed; strings.ContainsAny(typed, "'’") || !properCase(typed) || degree.MatchString(typed) {
+		if typed := named.words[next].Typed; strings.ContainsAny(typed, "'’") || m.cased && !ownLine && !properCase(typed) || degree.MatchString(typed) {
 			return ""
 		}
 		longer = named.String()
@@ -160,10 +162,14 @@ func (s *scene) isQuoted(e extent) bool {
 	return (passed && s.hasKind(c, errand, from) || cited) && s.troubleIn(c) < 0
 }
 
-// looksLikeFullName reports whether some words are two or more that are known as nothing else.
+// allStrange reports whether some words are known as nothing but a name.
+func (m *message) allStrange(e extent) bool {
+	return every(e, func(i int) bool { return m.tokens[i].unknown() && !everyday(m.tokens[i].key) && !ofWork(&m.tokens[i]) })
+}
+
+// looksLikeFullName reports whether some words are two or more such.
 func (m *message) looksLikeFullName(e extent) bool {
-	strange := every(e, func(i int) bool { return m.tokens[i].unknown() && !everyday(m.tokens[i].key) && !ofWork(&m.tokens[i]) })
-	return strange && e.end > e.first+1 && (!m.cased || capital(m.tokens[e.end-1].text))
+	return m.allStrange(e) && e.end > e.first+1 && (!m.cased || capital(m.tokens[e.end-1].text))
 }
 
 // describesCall reports whether a name only says which call or picture had the trouble: "the call with Tom froze", "video from Grace stopped".

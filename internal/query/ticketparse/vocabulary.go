@@ -121,9 +121,9 @@ const (
 	retracts  kind = "retracts"  // may open a correction: sorry, no
 	occasion  kind = "occasion"  // tells one meeting from another: trial, usual
 	well      kind = "well"      // was fine
-	passes    kind = "passes"    // hands a mail on: see below
 	third     kind = "third"     // he, her, whose
 	person    kind = "person"    // a label that is also a noun for somebody: customer
+	speaker   kind = "speaker"   // labels a turn in a chat: agent, bot
 	identity  kind = "identity"  // whose name somebody was there under: account, laptop
 )
 

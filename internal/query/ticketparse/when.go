@@ -69,12 +69,13 @@ func (m *message) troubled() []*moment {
 	return found
 }
 
-// readWhen returns the time of a thread, and which of its messages gives it: the newest that has one.
+// readWhen returns the time of a thread, and which of its messages gives it: the newest that has a time or a day.
+// "It froze again last night" is not about the time in the mail that it quotes.
 func readWhen(thread []*message) (w When, source int) {
 	for _, m := range thread {
 		m.readTimes()
 	}
-	source = max(0, slices.IndexFunc(thread, func(m *message) bool { return len(m.troubled()) > 0 }))
+	source = max(0, slices.IndexFunc(thread, func(m *message) bool { return len(m.troubled()) > 0 || len(m.daysOf(nil)) > 0 }))
 	m := thread[source]
 	w.source, w.newer, w.older, w.sent = m, thread[:source], thread[source+1:], readSent(m.sent)
 	if m.sent == "" && !m.quoted {

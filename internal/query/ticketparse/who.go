@@ -1,7 +1,6 @@
 package ticketparse
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 	"unicode"
@@ -22,6 +21,8 @@ type Person struct {
 	// company is everybody whom the ticket names, and doubt is a word for somebody else who may be the complainant.
 	company []Person
 	doubt   string
+	// secondHand says that the writer's own words do not name them.
+	secondHand bool
 }
 
 // fit says how well a phrase fits a person, in the words of the reading's Mention.
@@ -88,7 +89,12 @@ func standingIn(least, most standing) func(*phrase) bool {
 }
 
 // Complainant returns those of the people, who all fit some of the Mention, who may be the one that the ticket is about.
-// Several who fit the same words are told apart by their stays. It is empty if the complainant is none of them, or is not named.
+// It is empty if the complainant is none of them, or is not named.
+//
+// No episode can show up a wrong person, so the default is to ask. Somebody is taken without a question only if the writer's
+// own words name them, and nothing else in the text fits another person (othersNamed).
+// The rest of the reading only orders the question's choices.
+// Several who fit the same words are told apart by their stays.
 func (r *Split) Complainant(people []Person) []Person {
 	likely := r.likely(people)
 	if len(likely) == 0 {
@@ -100,74 +106,22 @@ func (r *Split) Complainant(people []Person) []Person {
 	if !likely[0].Fit.Full() && doubt == "" {
 		doubt = r.otherSurname(&likely[0])
 	}
-	doubt = cmp.Or(doubt, r.nameless)
-	if !includes(r.match(people, standingIn(relayer, relayer)).people, &likely[0]) {
-		doubt = cmp.Or(doubt, r.joinsIn)
-	}
-	rivals := r.rivals(people, slices.Concat(likely, r.match(people, func(p *phrase) bool { return p.denied }).people))
-	// "I write for my colleague Tom Lee. His video froze."
-	if writes && len(rivals) == 1 && r.forOther && !r.suffered {
-		likely, doubt = nil, ""
-	}
+	others, secondHand := r.othersNamed(people, likely, writes), !r.inOwnWords(&likely[0])
 	// A writer who tells of no trouble of their own is less likely than somebody whom they name.
 	if writes && !r.suffered {
-		likely, rivals = rivals, likely
+		likely, others = others, likely
 	}
-	likely = append(likely, rivals...)
+	likely = append(likely, others...)
 	for i := range likely {
-		likely[i].company, likely[i].doubt = company, doubt
+		likely[i].company, likely[i].doubt, likely[i].secondHand = company, doubt, secondHand
 	}
 	return likely
 }
 
-// otherSurname returns an address that has the person's first name, or its initial, with another surname: anna.schmidt@ is not Anna Kowalska's.
-func (r *Split) otherSurname(p *Person) string {
-	parts := name.Parts(p.Name)
-	for _, address := range r.addresses {
-		local, _, _ := strings.Cut(address, "@")
-		rest := strings.Map(func(r rune) rune {
-			if unicode.IsLetter(r) {
-				return r
-			}
-			return -1
-		}, keyOf(local))
-		if len(parts) == 0 || rest == "" || !strings.Contains(rest, parts[0]) && (rest[0] != parts[0][0] || everyday(rest)) {
-			continue
-		}
-		rest = strings.Replace(rest, parts[0], "", 1)
-		if len(rest) > 2 && !slices.ContainsFunc(parts[1:], func(part string) bool { return strings.Contains(rest, part) || strings.HasPrefix(part, rest) }) {
-			return address
-		}
-	}
-	return ""
-}
-
-// likely returns those whom the standing of their name makes the complainant.
+// likely returns those whom the standing of their name makes the complainant: the writer, or else the subject of a note.
 func (r *Split) likely(people []Person) []Person {
-	denied := r.match(people, func(p *phrase) bool { return p.denied }).people
-	found := keep(r.complainant(people), notAmong(denied))
-	relayers := r.match(people, standingIn(relayer, relayer))
-	switch {
-	case len(found) == 0 || len(relayers.found)+len(relayers.missed) == 0 || r.passedOn:
-		return found
-	case len(relayers.people) > 0:
-		// A host who forwards a viewer's mail is asked about, and a customer who follows up her own is not.
-		if same := keep(found, among(relayers.people)); len(same) > 0 {
-			return same
-		}
-		return append(found, relayers.people...)
-	case r.forwarded:
-		return found
-	}
-	return nil
-}
-
-func (r *Split) complainant(people []Person) []Person {
+	people = keep(people, notAmong(r.match(people, func(p *phrase) bool { return p.denied }).people))
 	writers, subjects := r.match(people, standingIn(introduced, trailing)), r.match(people, standingIn(declared, alone))
-	// What stands below a signature is a title or a firm.
-	if slices.ContainsFunc(writers.found, standingIn(signed, signed)) {
-		writers = r.match(people, standingIn(introduced, signed))
-	}
 	signedAtAll := len(writers.found)+len(writers.missed) > 0
 	switch {
 	case len(writers.people) > 0:
@@ -199,6 +153,62 @@ func (r *Split) complainant(people []Person) []Person {
 		return nil
 	}
 	return r.inProse(people, subjects.missed)
+}
+
+// othersNamed returns the people who fit words that the likely ones do not account for.
+// It passes over those that a plain complaint has: whom the writer addresses, the host, whom everybody watches, and whoever
+// stands in the prose of a writer who gives their name and says that the trouble was their own.
+func (r *Split) othersNamed(people, likely []Person, writes bool) (found []Person) {
+	parts := name.Parts(likely[0].Name)
+	isLikely := among(likely)
+	inPlace := among(r.match(people, func(p *phrase) bool {
+		return p.standing <= alone || p.standing == relayer || p.standing == inProse && p.tells
+	}).people)
+	counts := func(p *phrase) bool {
+		passedOver := p.addressed || writes && p.besideWriter
+		return !passedOver && p.fit(&likely[0], parts).Words == 0
+	}
+	for _, p := range r.match(people, counts).people {
+		watched := p.Role == "host" && !inPlace(&p)
+		// In a large room a first name fits many, who must not crowd the complainant out of the question.
+		if !isLikely(&p) && !watched && len(found) < MaxCandidates/2 {
+			found = append(found, p)
+		}
+	}
+	return found
+}
+
+// inOwnWords reports whether the writer's own words name a person. If the trouble is told in a quoted mail, the newest must be theirs too.
+func (r *Split) inOwnWords(p *Person) bool {
+	one := []Person{*p}
+	if len(r.messages) > 1 {
+		if above := r.match(one, standingIn(relayer, relayer)); len(above.people) == 0 || !above.certain() {
+			return false
+		}
+	}
+	return len(r.match(one, func(named *phrase) bool { return named.standing <= inProse && !named.borrowed }).people) > 0
+}
+
+// otherSurname returns an address that has the person's first name, or its initial, with another surname: anna.schmidt@ is not Anna Kowalska's.
+func (r *Split) otherSurname(p *Person) string {
+	parts := name.Parts(p.Name)
+	for _, address := range r.addresses {
+		local, _, _ := strings.Cut(address, "@")
+		rest := strings.Map(func(r rune) rune {
+			if unicode.IsLetter(r) {
+				return r
+			}
+			return -1
+		}, keyOf(local))
+		if len(parts) == 0 || rest == "" || !strings.Contains(rest, parts[0]) && (rest[0] != parts[0][0] || everyday(rest)) {
+			continue
+		}
+		rest = strings.Replace(rest, parts[0], "", 1)
+		if len(rest) > 2 && !slices.ContainsFunc(parts[1:], func(part string) bool { return strings.Contains(rest, part) || strings.HasPrefix(part, rest) }) {
+			return address
+		}
+	}
+	return ""
 }
 
 // inProse returns whom a note is about that has no writer and marks no subject, as in "Anna joined room 7731 and it froze at 20:14".
@@ -233,9 +243,12 @@ func (m *match) misses(s standing) bool {
 // A mail from Anna Smith that is signed "Anna" is not Anna Kowalska's, and one from Mark that is signed "Ana" may not be his.
 func (m *match) certain() bool {
 	for _, p := range m.missed {
+		// What stands below the person's name may be a job or a firm. But the first name after the text is the writer's.
+		below := p.standing == trailing && slices.ContainsFunc(m.found, func(own *phrase) bool { return own.standing > introduced && own.first <= p.first })
 		switch {
-		case p.address || p.standing == trailing:
-		case !m.full(), p.standing == signed && !m.agrees([]*phrase{p}):
+		case p.address, p.standing == trailing && (p.prose || p.borrowed || !p.signer):
+		case below && (m.full() || !p.signs):
+		case !m.full(), p.standing != introduced && !m.agrees([]*phrase{p}):
 			return false
 		}
 	}
