@@ -77,10 +77,10 @@ func neighboursTell(room *world.Room, f, rival *world.Fault) bool {
 }
 
 // farFetched reports whether the rival blames a whole relay for one sender's link, though others on that relay would wait
-// in its queue too, or have round trips that go stale. Loss alone, or a brief outage, leaves no such mark.
+// in its queue too, or have round trips that go stale. Loss leaves a mark only if the relay would lose packets both ways, and a brief outage leaves none.
 func farFetched(rival, f *world.Fault, people []*world.Person) bool {
 	const staleAfter = 5000 // ms, or two checks
-	marksOthers := f.Effect.Queues() || f.Effect == world.Blackout && f.Length() > staleAfter
+	marksOthers := f.Effect.Queues() || f.Effect == world.Blackout && f.Length() > staleAfter || f.Twice
 	return rival.Site == world.RelayDown && (f.Site == world.Uplink || f.Site == world.Access) && marksOthers &&
 		slices.ContainsFunc(people, func(p *world.Person) bool { return rival.HitsUplink(p) && !f.HitsUplink(p) })
 }

@@ -103,6 +103,12 @@ func (o *output) react(f *Fault, tr *Track, t int64) {
 		if since > f.Key.With(keyLag).Between(0, 2500) && after < 4000 {
 			o.limited = report.LimitCPU
 		}
+	case f.Site == Ingress:
+		// A sender whose packets are never acknowledged falls back to its lowest bitrate.
+		if f.Effect == Blackout && f.Who[0] == p && !p.Stubborn && since > 1000 && after < 1000 {
+			o.starve(tr)
+			o.limited = report.LimitBandwidth
+		}
 	case f.Effect == Blackout:
 		// With no feedback the sender cannot tell which way is cut, and backs off in either case.
 		if (up || f.HitsDownlink(p)) && !p.Stubborn && since > 1200 && after < 1200 {
@@ -114,6 +120,8 @@ func (o *output) react(f *Fault, tr *Track, t int64) {
 			o.limited = report.LimitBandwidth
 		}
 	case !up || p.Stubborn && f.Effect == Loss || f.Effect == Loss && f.Permille < harmlessLoss:
+	case p.Hasty && f.Effect == Loss:
+		o.backOffHastily(since, after)
 	default:
 		o.backOff(f, tr, since, after)
 	}
@@ -181,7 +189,7 @@ func eachTick(s Span, step func(t int64)) {
 }
 
 // sent is the sender's account of the interval s.
-func (e *encoder) sent(s Span, software *Software) report.Sent {
+func (e *encoder) sent(s Span, room *Room) report.Sent {
 	tr := e.track
 	var frames, packets, bits int64
 	last := output{limited: report.LimitNone}
@@ -199,7 +207,7 @@ func (e *encoder) sent(s Span, software *Software) report.Sent {
 		})
 	}
 	out := report.Sent{
-		Track: tr.ID, Kind: tr.Kind, Packets: report.N(packets), Lost: report.N(e.toldLost(s, software)),
+		Track: tr.ID, Kind: tr.Kind, Packets: report.N(packets), Lost: report.N(e.toldLost(s, room)),
 		Kbps:  report.N(bits / max(1, s.Length()) * tr.content(s.From) / 1_000_000),
 		Muted: report.FlagIf(tr.Sender.spell(Muted, tr, s.To) != nil || tr.Sender.spell(Off, tr, s.To) != nil),
 	}
@@ -222,33 +230,4 @@ func (tr *Track) calmPackets(s Span) int64 {
 		return tr.framesIn(s)
 	}
 	return max(tr.framesIn(s), s.Length()*tr.Kbps*tr.content(s.From)/(kbitsPerPacket*1_000_000))
-}
-
-// toldLost is the loss that the relay's receiver reports tell of in the interval s.
-// They trail the loss, and can tell of a blackout only once packets flow again.
-func (e *encoder) toldLost(s Span, software *Software) (lost int64) {
-	tr := e.track
-	for _, f := range e.faults {
-		if !f.HitsUplink(tr.Sender) || f.felt(tr.Sender) != f.Span || f.Reconnects != nil {
-			continue
-		}
-		lag := f.Key.With(keyLag).Between(600, 1900)
-		told := Span{s.From - lag, s.To - lag}.Intersect(f.Span)
-		if f.Effect == Blackout {
-			told = (Span{})
-			if s.Contains(f.To + lag*2/3) {
-				told = f.Span
-			}
-		}
-		x := exposure{Fault: f, leg: FirstHop, on: f.Span, key: f.Key ^ tr.Key}
-		eachTick(told, func(t int64) {
-			repaired := software.RepairsFirst && tr.Kind != report.Audio && f.Effect == Loss && !x.key.With(-t).Chance(f.Permille/3)
-			if x.active(t) && x.drops(t) && !repaired {
-				out := e.at(t)
-				_, packets := out.emit(tr, t)
-				lost += packets
-			}
-		})
-	}
-	return lost
 }

@@ -19,6 +19,7 @@ const (
 	RelayOut     // all that the relay sends to its own clients
 	RelayForward // all that it sends, to other relays too
 	RelayDown    // all that it sends and receives
+	Ingress      // one sender's tracks, as their own relay takes them in; it answers their checks
 	Producer     // one sender's tracks, as their own relay hands them on
 	Link         // what Peer sends to Relay
 	LinkBoth     // the same, both ways
@@ -80,6 +81,7 @@ type Fault struct {
 	// Unlists is the time for which the relay has taken the tracks behind the fault away, so that no report lists them.
 	Unlists Span
 	// Twice says that a relay loses packets on their way in, and others on their way out to each of its clients.
+	// Of an uplink's loss, it says that a relay's would be so, and can therefore be told from it.
 	Twice bool
 }
 
@@ -145,7 +147,7 @@ func (f *Fault) Leg(from, to *Person) Leg {
 		return Missed
 	case f.Site == Encoder && slices.Contains(f.Who, from):
 		return Source
-	case f.HitsUplink(from):
+	case f.HitsUplink(from), f.Site == Ingress && slices.Contains(f.Who, from):
 		return FirstHop
 	case f.HitsDownlink(to):
 		return LastHop
@@ -250,7 +252,9 @@ func appendExposures(list []exposure, f *Fault, track *Track, viewer *Person) []
 }
 
 // renumbered reports whether the relay numbers its packets on from where it stopped, so that none looks lost.
-func (f *Fault) renumbered() bool { return f.Track != nil || f.Viewers != nil || f.Reconnects != nil }
+func (f *Fault) renumbered() bool {
+	return f.Track != nil || f.Viewers != nil || f.Reconnects != nil || f.Site == Ingress
+}
 
 // drops reports whether the audio packet of time t never arrives, or too late to be played.
 func (e *exposure) drops(t int64) bool {

@@ -61,6 +61,10 @@ type Software struct {
 	RepairsFirst bool
 	// DropsSilence says that the relay withholds the packets that tell a decoder that the sender is silent.
 	DropsSilence bool
+	// MirrorsLoss says that the relay tells a sender of its worst listener's lost speech, as mediasoup does to make it add error correction.
+	MirrorsLoss bool
+	// SpeechReportGap is the ms between the relay's receiver reports on speech, if that is more than a second.
+	SpeechReportGap int64
 }
 
 // Captured is the relay behind the real-browser captures.
@@ -85,6 +89,8 @@ type Person struct {
 	Rough bool
 	// Stubborn says that the sender keeps its bitrate when packets or feedback go missing.
 	Stubborn bool
+	// Hasty says that the sender cuts its bitrate at the first lost packets, as others do only behind a cap.
+	Hasty bool
 	// Straggles says that all reports come 30 to 90 s late, in batches.
 	Straggles bool
 	// Unsubscribes says that a paused track is left out of the reports.

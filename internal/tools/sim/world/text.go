@@ -8,7 +8,8 @@ import (
 var (
 	siteNames = []string{
 		"uplink", "downlink", "link both ways", "encoder", "decoder", "relay to its clients",
-		"all that a relay sends", "whole relay", "one sender's track at its relay", "link to a relay", "link between relays", "one sender's feed",
+		"all that a relay sends", "whole relay", "one sender's way into their relay",
+		"one sender's track at its relay", "link to a relay", "link between relays", "one sender's feed",
 	}
 	effectNames = []string{"loss", "cap", "blackout", "stall", "dead source", "no key frame", "trickle", "squeeze", "stutter", "garbled frames", "hold", "dropped layer", "throttle", "jam"}
 	spellNames  = []string{"muted", "off", "silent", "still", "hidden", "throttled", "paused", "low layer", "lowest layer", "asleep", "offline", "dropping"}

@@ -22,7 +22,7 @@ func (s *Stream) send(r *report.Report, nacks int64) {
 				continue
 			}
 		}
-		sent := e.sent(on, &s.Room.Software)
+		sent := e.sent(on, s.Room)
 		media += sent.Kbps.Int()
 		p.Lies.lie(&sent)
 		if s.seq == 0 {
