@@ -169,15 +169,28 @@ func senderStarved(f *facts) bool { return pictureNeverLeft(f) && f.unmade.Perce
 func senderStrained(f *facts) bool { return f.sender.Strained }
 
 // capShows: the sender's own reports have the marks of a cap, and not only lost packets.
-// A sender also backs off when its relay drops packets or falls silent, so that counts only where its round trips could not show a queue.
+// A sender also backs off when its relay drops packets or falls silent. So that counts only where its round trips could not
+// show a queue, and the relay's viewers show no loss of its own.
 func capShows(f *facts) bool {
+	return capsQueueShows(f) || senderReactedAtOnce(f) && !f.sender.AnsweredPromptly && !lostOnTheWayOutToo(f)
+}
+
+// capsQueueShows: the sender's round trip rose, and not only for the one check that waited out an outage.
+func capsQueueShows(f *facts) bool {
+	s, partial := &f.sender, !f.Outage || f.LossFirst
+	return s.Queued() && (partial || s.Throttled || senderStarved(f) && !s.CutOff)
+}
+
+// senderReactedAtOnce: it cut back as quickly or as far as it does behind a cap, while it still heard from its relay.
+func senderReactedAtOnce(f *facts) bool {
 	s, partial := &f.sender, !f.Outage || f.LossFirst
 	// Under loss alone an encoder at first makes its frames smaller, and not fewer.
 	fewerFrames := s.FramesFell && s.BackedOff && s.LossPercent < episode.MostPercent && !s.LimitedByCPU
+	cutBack := s.ThrottledAtOnce || partial && (s.CutAtOnce || fewerFrames)
 	// A cap lets some packets through, and a sender that was losing them already had time to react.
-	prompt := s.LossPercent < wholePercent && !s.StrainedLately && (s.ThrottledAtOnce || partial && (s.CutAtOnce || fewerFrames))
-	reacted := prompt || senderStarved(f) && s.Strained && (!s.StrainedLately || !brief(f))
-	return s.Queued() && (partial || s.Throttled || senderStarved(f) && !s.CutOff) || reacted && !s.AnsweredPromptly && !senderWentDeaf(f)
+	prompt := cutBack && s.LossPercent < wholePercent && !s.StrainedLately
+	starved := senderStarved(f) && s.Strained && (!s.StrainedLately || !brief(f))
+	return (prompt || starved) && !senderWentDeaf(f)
 }
 
 // senderWentDeaf: nothing came from the sender's relay for a while. Its browser then sends less, whichever of the two failed.
