@@ -14,6 +14,9 @@ func decidable(room *world.Room, f *world.Fault, p *world.Person) bool {
 	if f.Effect == world.Stall || f.Effect == world.Squeeze || f.Effect == world.Trickle && (f.Site == world.Encoder || f.Site == world.Decoder) {
 		return true // only the person's own device or link lowers the frames that they send, or decode, in this way
 	}
+	if f.Client != nil {
+		return true // the relay's other clients show it, at other times
+	}
 	if f.Track != nil {
 		return true // a link carries all tracks, and the sender's account says whether this one left
 	}

@@ -1,6 +1,7 @@
 package world
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/freezeframe/internal/tools/sim/dice"
@@ -76,6 +77,10 @@ type Fault struct {
 	Unprovable bool
 	// Cohort, if set, names the one cause behind many people's faults, such as their provider.
 	Cohort string
+	// Client, if set, is the only one whom a relay's fault concerns. The relay fails its others too, each at another time.
+	Client *Person
+	// AnswersChecks says that a relay which never lets a client connect does answer its checks, as when the encryption handshake fails.
+	AnswersChecks bool
 	// Reconnects, if set, is the only client that a relay's Blackout concerns. It has no connection for that time.
 	Reconnects *Person
 	// Unlists is the time for which the relay has taken the tracks behind the fault away, so that no report lists them.
@@ -187,8 +192,8 @@ func (f *Fault) HitsDownlink(p *Person) bool {
 
 // serves reports whether p is on the part of the relay that fails.
 func (f *Fault) serves(p *Person) bool {
-	if f.Reconnects != nil {
-		return p == f.Reconnects
+	if only := cmp.Or(f.Reconnects, f.Client); only != nil {
+		return p == only
 	}
 	return p.RelayAt(f.From) == f.Relay && (f.Spares == 0 || !(f.Key ^ p.Key).Chance(f.Spares))
 }
