@@ -43,10 +43,9 @@ func (q *Search) phasesOf(h *Group, s *Episode) []*Episode {
 	failed := unite(slices.Concat(arrival.with, arrival.without, encoder.with, s.frozenAudience())).bridge(twoReportsMs)
 	line, queue := q.bySendersLine(s, arrival)
 	audience, everybody := h.byAudience(s)
-	for _, outage := range arrival.with {
-		// The others' pictures stay frozen until a key frame, after the sender's line is well again.
-		audience.with = audience.with.minus(line.without.within(spans{{From: outage.To, To: outage.To + keyFrameMs + report.DefaultDur}}))
-	}
+	// The others' pictures stay frozen until a key frame, after the sender's line is well again.
+	wake := wakeOf(line.with).minus(line.with).minus(audience.without)
+	audience.with = audience.with.minus(line.without.within(wakeOf(arrival.with))).minus(wake)
 	if alone := s.lostAlone(everybody, line, audience, failed); !alone.Empty() && arrival.stretches(failed) == nil {
 		p := s.focusedOn(alone)
 		p.spansAnother = true
@@ -70,10 +69,30 @@ func (q *Search) phasesOf(h *Group, s *Episode) []*Episode {
 	}
 	for _, p := range phases {
 		p.narrowTo(q.Span)
+		if len(audience.without) > 0 {
+			p.leaveOut(wake)
+		}
 		p.sendersLineWell = 2*line.without.Overlap(p.focus) > p.focus.Length() || 2*audience.without.Overlap(p.focus) > p.focus.Length()
 		p.describePhase()
 	}
 	return phases
+}
+
+// wakeOf returns the times after some faults in which their victims may still be waiting for a key frame.
+func wakeOf(faults spans) spans {
+	var wakes []clock.Span
+	for _, fault := range faults {
+		wakes = append(wakes, clock.Span{From: fault.To, To: fault.To + keyFrameMs + report.DefaultDur})
+	}
+	return unite(wakes)
+}
+
+// leaveOut moves the start of a hidden fault's focus past the wake of the fault that hid it, if enough is left to judge.
+// Those whom only that fault hit would otherwise seem to have shared a part of this one.
+func (s *Episode) leaveOut(wake spans) {
+	if run := wake.near(clock.Span{From: s.focus.From, To: s.focus.From + twoReportsMs}); s.HiddenStart && len(run) > 0 && s.focus.To-run[0].To >= phaseMs {
+		s.focus.From = max(s.focus.From, run[0].To)
+	}
 }
 
 // asAsked returns a viewer's episode with the ticket's span for its core, or nil if that makes little difference.

@@ -35,6 +35,8 @@ type SenderStats struct {
 
 	CountsLoss        bool
 	Lost, LossPercent int64 // beyond the usual; the share is of the worst track
+	// byKind is what it sent and lost of the tracks that count both.
+	byKind [report.Screen + 1]packetCount
 	// LostUntil is the end of its last report with more than stray loss.
 	LostUntil int64
 	// LossUndated says that all of that loss is in reports of hangs that reach far beyond the episode.
@@ -149,7 +151,7 @@ func (s *Sender) readStats(span clock.Span, blur int64, outage, cut, older bool)
 		for i := range r.Sent {
 			if sent := &r.Sent[i]; len(tracks) < mostSentTracks && !slices.Contains(tracks, sent.Track) {
 				tracks, sent = append(tracks, sent.Track), sentIn(r, sent.Track)
-				t.readLoss(sent.Track, &p, span)
+				t.readLoss(sent, &p, span)
 				t.readOutput(sent, &p, span)
 				t.SourceFailed[sent.Kind] = t.SourceFailed[sent.Kind] || mostly(sent.Track, &p, span, sourceFailed)
 				t.Halted[sent.Kind] = t.Halted[sent.Kind] || mostly(sent.Track, &p, span, halted)
@@ -278,7 +280,8 @@ func mostly(track string, p *phases, span clock.Span, test func(*report.Sent, *a
 	return ms > 0 && ms+2*report.DefaultDur >= span.Length()*2/3 && 3*ms >= span.Length()
 }
 
-func (t *SenderStats) readLoss(track string, p *phases, span clock.Span) {
+func (t *SenderStats) readLoss(of *report.Sent, p *phases, span clock.Span) {
+	track := of.Track
 	var usualLost, usualMs, lost, lostMs, packets int64
 	usual := make([]int64, 0, usualReports)
 	for _, r := range p.usual {
@@ -302,9 +305,17 @@ func (t *SenderStats) readLoss(track string, p *phases, span clock.Span) {
 		// A sender that does not count its packets is taken to send as many as speech does.
 		packets += share(min(mostCount, max(0, sent.Packets.Or(r.Interval().Length()/20))), r.Interval(), span)
 	}
+	counted := slices.ContainsFunc(p.during, func(r *account.Placed) bool {
+		sent := sentIn(r, track)
+		return sent != nil && sent.Lost.Known() && sent.Packets.Known()
+	})
 	// A loss that began before the episode was noticed is not usual.
 	usualLost = min(usualLost, min(mostCount, packets*usualMs/max(1, span.Length()))*chronicPercent/100)
 	lost -= usualLost * lostMs / usualMs
+	if counted {
+		t.byKind[of.Kind].sent += packets
+		t.byKind[of.Kind].lost += max(0, lost)
+	}
 	if lost >= leastExplainPackets {
 		t.Lost += lost
 		t.LossPercent = max(t.LossPercent, min(100, stat.Percent(lost, max(packets, 2*leastExplainPackets))))
@@ -380,6 +391,25 @@ func (t *SenderStats) readOutput(track *report.Sent, p *phases, span clock.Span)
 // LossExplains reports whether the sender's own loss explains its viewers losing that share.
 func (t *SenderStats) LossExplains(harmPercent int64) bool {
 	return t.LossPercent >= min(max(harmPercent/explainShare, leastExplainPercent), mostExplainPercent)
+}
+
+// packetCount is how many packets were sent, and how many of them lost.
+type packetCount struct{ sent, lost int64 }
+
+// sparedBy reports whether the track lost next to nothing where the other's share of loss would have cost it many packets.
+func (c packetCount) sparedBy(other packetCount) bool {
+	const leastDue, strayShare = 20, 20
+	due := c.sent * min(other.lost, other.sent) / max(1, other.sent)
+	return stat.Percent(other.lost, other.sent) >= mostExplainPercent && due >= leastDue && strayShare*c.lost <= due
+}
+
+// LostOnly reports whether the sender lost much of its speech and none of its camera's picture, or the other way round.
+func (t *SenderStats) LostOnly(kind report.Kind) bool {
+	speech, picture := t.byKind[report.Audio], t.byKind[report.Video]
+	if kind == report.Audio {
+		return picture.sparedBy(speech)
+	}
+	return speech.sparedBy(picture)
 }
 
 // Clean reports whether the sender's account rules its uplink out.

@@ -26,18 +26,6 @@ func sendersLossIsStray(f *facts) bool {
 	return s.Complete && s.HasVoice && !f.Outage && s.LossPercent < strayLossPercent && strayShare*s.LossPercent < f.LossPercent && !s.Queued() && !s.BackedOff && !s.Throttled
 }
 
-// lossMayBeMirrored: the sender's speech books loss that its picture shows nothing of. An uplink drops the packets of all tracks alike,
-// but some relays book their worst listener's loss of speech to its sender, to make it add error correction.
-func lossMayBeMirrored(f *facts) bool {
-	s := &f.sender
-	return s.LossPercent >= strayLossPercent && s.PictureUntouched && !s.Resent && !s.BackedOff && !s.Throttled && !s.Delayed() && !f.Outage
-}
-
-// sendersLossIsAListeners: it may be mirrored, and somebody got whole what the sender is said to have lost.
-func sendersLossIsAListeners(f *facts) bool {
-	return lossMayBeMirrored(f) && f.fates(f.From, anywhere)[window.Clean] > 0
-}
-
 func senderLostHeavily(f *facts) bool {
 	return !f.relaysLoss && f.sender.LossPercent >= episode.SeverePercent
 }
@@ -60,9 +48,9 @@ func sendersLossAccountsForAll(f *facts) bool {
 	return senderLostHeavily(f) && !vaguelyTimed(f) && stat.Percent(f.sender.LossPercent, f.HarmPercent) >= 100-strayLossPercent
 }
 
-// senderClean: the sender reported until a loss would have shown, and none did but what its relay caused.
+// senderClean: the sender reported until a loss would have shown, and none did but what its relay caused. Or its uplink is seen to have worked.
 func senderClean(f *facts) bool {
-	return f.sender.Clean(f.HarmPercent) || f.relaysLoss && f.sender.Complete
+	return f.sender.Clean(f.HarmPercent) || f.relaysLoss && f.sender.Complete || senderWasIgnored(f)
 }
 
 // senderSteady: it kept its bitrate for longer than it would have on a bad path.
@@ -73,11 +61,6 @@ func senderCleared(f *facts) bool {
 	return senderClean(f) || senderStayedInTouch(f) || !f.sender.CountsLoss && senderSteady(f) && (!severalHit(f) || f.Outage && !f.Lossy)
 }
 
-// senderStayedInTouch: its checks were answered as usual all through an outage, so its uplink carried them, though no count of loss has come yet.
-func senderStayedInTouch(f *facts) bool {
-	return f.Outage && !f.LossFirst && f.sender.HeardRelay && senderAnsweredAsUsual(f) && !senderLostSome(f)
-}
-
 // senderSentIt: the sender's reports show the stream leaving, or other viewers got it.
 func senderSentIt(f *facts) bool {
 	return f.count(f.From, anywhere).cleared() || senderClean(f) && !f.sender.FramesCollapsed
@@ -85,7 +68,8 @@ func senderSentIt(f *facts) bool {
 
 // stoppedAfterSender: the stream stopped while the sender, which would have backed off or lost packets, went on as before.
 func stoppedAfterSender(f *facts) bool {
-	return !f.Lossy && !f.sender.BackedOff && (oneTrackStopped(f) || f.Outage && senderSteady(f))
+	wentOn := !f.Lossy && !f.sender.BackedOff && (oneTrackStopped(f) || f.Outage && senderSteady(f))
+	return wentOn || senderWasIgnored(f)
 }
 
 // lossNotYetBooked: a sender learns of loss a second or two later, and of an outage once it is over, so its next reports will tell.
@@ -134,7 +118,7 @@ func onlySenderQueued(f *facts) bool {
 func backedOffForUplink(f *facts) bool {
 	s := &f.sender
 	switch {
-	case !s.BackedOff && !s.Throttled:
+	case !s.BackedOff && !s.Throttled, senderWasIgnored(f):
 		return false
 	case f.Outage, nothingCame(f):
 		// A relay that goes silent makes its senders back off too.
@@ -149,7 +133,7 @@ func backOffTells(f *facts) bool { return severalHit(f) || f.sender.Throttled &&
 
 // backedOffWithoutCount: a sender whose browser gives no count of lost packets cut its bitrate, while its relay worked.
 func backedOffWithoutCount(f *facts) bool {
-	return !f.sender.CountsLoss && f.sender.BackedOff && (!f.Outage || sendersRelayWorked(f))
+	return !f.sender.CountsLoss && f.sender.BackedOff && !senderWasIgnored(f) && (!f.Outage || sendersRelayWorked(f))
 }
 
 // pictureNeverLeft: the frames that the sender did not make are most of what was lost, and its account covers any other harm.

@@ -109,7 +109,9 @@ func witnessesBeganEarlier(f *facts) bool {
 func sendersRelaysViewersBeganApart(f *facts) bool {
 	apart := func(from string) bool {
 		fates := f.fates(from, on(f.sender.Relay))
-		return fates[window.Together] == 0 && max(fates[window.Already], fates[window.Later]) > 1
+		// In a crowd, a few begin just then by chance or by joining.
+		others := max(fates[window.Already], fates[window.Later])
+		return others > 1 && others > crowd*fates[window.Together]
 	}
 	return f.fates(f.From, beside(f.sender.Relay))[window.Together] > 0 && (apart(f.From) || f.anyOther(apart))
 }

@@ -117,6 +117,9 @@ func (q *evaluation) classify(groups []*episode.Group) ([]*finding, error) {
 		if f.relayUnproven() && !f.capped {
 			f.result = unprovenUplink.decide(f.facts)
 		}
+		if f.rule == ruleSenderUnheard {
+			f.rule = f.facts.unheardInWords()
+		}
 	}
 	judged := slices.Clone(findings)
 	stat.SortByWeight(findings, func(f *finding) int64 {
@@ -303,11 +306,20 @@ func (f *finding) precedence(all []*finding) int64 {
 		return 0
 	case own:
 		return 2
-	case f.Side == verdict.Sender && f.facts.count(f.facts.From, anywhere).hit > 1 && !f.facts.mayOnlyBeDeaf() && !slices.ContainsFunc(all, f.followsFrom):
-		// A link that failed both ways cost an audience more than it cost its owner.
+	case f.speaksForBothWays(all):
 		return 3
 	}
 	return 1
+}
+
+// speaksForBothWays reports whether an audience's loss names a fault of the sender's line that the sender suffered too.
+// A line that failed both ways at once cost several viewers more than it cost its owner.
+func (f *finding) speaksForBothWays(all []*finding) bool {
+	severalHit := f.facts.count(f.facts.From, anywhere).hit > 1
+	if f.Side != verdict.Sender || !severalHit || f.facts.mayOnlyBeDeaf() {
+		return false
+	}
+	return !slices.ContainsFunc(all, f.followsFrom)
 }
 
 // followsFrom reports whether an audience's loss is the lesser part of a fault of the sender's own downlink.
@@ -315,7 +327,8 @@ func (f *finding) precedence(all []*finding) int64 {
 // A line that fails both ways does so at once, and loses packets on the way up.
 func (f *finding) followsFrom(own *finding) bool {
 	downlink := verdict.Blame{Side: verdict.Viewer, Cause: verdict.Downlink, Culprit: f.Culprit}
-	if f.facts.Viewer != nil || own.facts.Viewer == nil || own.Blame != downlink && !slices.Contains(own.suspects, downlink) || !own.span.Overlaps(f.span) {
+	ofDownlink := own.facts.Viewer != nil && (own.Blame == downlink || slices.Contains(own.suspects, downlink))
+	if f.facts.Viewer != nil || !ofDownlink || !own.span.Widen(0, episode.LullMs).Overlaps(f.span) {
 		return false
 	}
 	if restsOnStall(f.facts) {

@@ -48,11 +48,11 @@ var uplinkSuspect = suspect{part: sendersUplink, cleared: allOf(otherRoomsSuffer
 
 // A sender's device makes fewer frames or no speech, and loses no packet.
 var encoderSuspect = suspect{part: sendersDevice, cleared: lostMoreThanOneDeviceMakes, marks: []mark{
-	{"frames-never-made", ruleFewerFrames, anyRelay, seen(anyOf(allOf(senderStarved, anyOf(not(senderStrained), senderShortOfCPU)), senderMadeFewFrames))},
+	{"frames-never-made", ruleFewerFrames, anyRelay, seen(anyOf(allOf(senderStarved, anyOf(not(senderStrained), senderShortOfCPU)), senderMadeFewFrames), not(senderWasIgnored))},
 	{"fewer-frames-for-all", ruleFewerFrames, downlink, seen(anyOf(allOf(senderMadeSlideshow, alone),
 		allOf(senderFramesFell, not(bothEndsHeardNothing), anyOf(nobodyGotItWhole, fewGotItWhole), anyOf(senderClean, not(viewersOwnWayFailed)))))},
 	{"slowed-unprompted", ruleSlowSender, localRelay, seen(alone, anyOf(allOf(onlyPictureFroze, fromOwnReports, heldNotLost, senderMadeSomeFewerFrames),
-		allOf(senderSlowedUnprompted, anyOf(blamesOneStream, everybodyHit), not(blamedRelayTroubled))))},
+		allOf(senderSlowedUnprompted, not(senderWasIgnored), anyOf(blamesOneStream, everybodyHit), not(blamedRelayTroubled))))},
 	{"all-that-was-made-came", ruleContested, failedRelay, seen(senderMadeFewerFrames, not(lostInTransit))},
 	{"speech-faded", ruleMaybeSilent, localRelay, seen(anyOf(briefSpeechOnly, allOf(mayBePause, vaguelyPlaced)), senderSentLessSpeech, everybodyHit)},
 	{"sender-stood-still", ruleRanLate, uplink | localRelay, hidden(senderMayHaveStoodStill, everybodyHit)},
@@ -82,6 +82,9 @@ var sendersRelaySuspect = suspect{part: sendersRelay, marks: []mark{
 		allOf(unfinished, not(capShows), anyOf(allOf(outage, severalLostAnotherSender), allOf(not(severalHit), senderLostOthers))),
 		allOf(not(senderClean), not(senderBackedOff), anyOf(justBegun, allOf(heldNotLost, not(senderQueued))))))},
 	{"loss-may-be-mirrored", ruleMirrored, uplink, seen(lossMayBeMirrored, not(speechOnly))},
+	{"dropped-only-bursts", ruleBursts, uplink, seen(senderLostOnlyBursts, anyOf(neighbourLostOnlyBursts, sendersRelaysRoomsSuffered))},
+	{"answered-and-ignored", ruleIgnored, uplink, seen(senderMayHaveBeenIgnored)},
+	{"only-viewer-and-sender-starved", ruleOnlyViewerHit, audienceLinks, seen(ownTicket, not(personHasOwnEpisode), nobodyGotItWhole, senderMayHaveBeenIgnored, senderBackedOff)},
 	{"not-seen-to-work", ruleTwinUplink, uplink, hidden(signOfWorkIsUnsure)},
 	{"peers-not-timed", ruleTwinUplink, uplink, unless(relayHadNoQueue, capShows, not(sendersRelayServedOthers))},
 	{"either-device", ruleEitherDevice, senderSide | localRelay, hidden(senderDisputed, alone, nobodyGotItWhole)},
@@ -95,4 +98,9 @@ var sendersRelaySuspect = suspect{part: sendersRelay, marks: []mark{
 	{"audience-on-a-failing-relay", ruleContested, audienceLinks, seen(atMostHalfGotItWhole, not(personHasOwnEpisode), senderAtSameRelay, sendersRelayNamed,
 		anyOf(sendersRelayHalfHit, nearRelaySinglesOut, audienceWasInStep, oneOfTwoOtherRoomsHit, allOf(not(senderReceivedWell), anyOf(sendersRelayFailedMeanwhile, sendersRelayTroubled))))},
 	{"audience-of-one", ruleOnlyViewerHit, audienceLinks, hidden(ownTicket, not(personHasOwnEpisode), onlyViewerOnSendersRelay, not(otherRoomsClearSendersRelay))},
+}}
+
+// Nobody gets whole what an uplink has lost, so the links of the few who were hit rival it, whatever the sender counts.
+var listenersSuspect = suspect{part: viewersDownlink, marks: []mark{
+	{"most-got-it-whole", ruleCountDisputed, uplink, seen(senderLostPackets, mostGotTheSpeechWhole)},
 }}

@@ -59,7 +59,7 @@ func (e *encoder) lostOnTheWayIn(s Span, software *Software) (lost int64) {
 	return lost
 }
 
-// lostByWorstListener is the most that any one listener on the sender's relay lost on their own link. One who gets nothing reports nothing.
+// lostByWorstListener is the most that any one listener on the sender's relay lost on the way from it. One who gets nothing reports nothing.
 func (e *encoder) lostByWorstListener(s Span, room *Room) (worst int64) {
 	tr := e.track
 	for _, listener := range slices.Collect(room.Present(s.From)) {
@@ -67,7 +67,7 @@ func (e *encoder) lostByWorstListener(s Span, room *Room) (worst int64) {
 			continue
 		}
 		var lost int64
-		for _, f := range listener.Faults {
+		for _, f := range slices.Concat(room.Faults, listener.Faults) {
 			if x := expose(f, tr, listener); x.leg == LastHop && f.Effect != Blackout {
 				eachTick(s.Intersect(f.Span), func(t int64) {
 					if x.active(t) && x.drops(t) {

@@ -1,0 +1,171 @@
+package rules
+
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/diagnosis/stat"
+	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/report"
+)
+
+// A sender's count of lost packets is the relay's word, and need not be of the uplink. An uplink drops the packets of all tracks
+// alike, and what it drops reaches nobody. Loss that spared a track, or a witness, has another cause:
+// some relays report their worst listener's lost speech to make the sender add error correction, and
+// a relay whose buffers are too small drops only the bursts that large frames make.
+
+// lossMayBeMirrored: the sender's speech books loss that its picture shows nothing of.
+func lossMayBeMirrored(f *facts) bool {
+	s := &f.sender
+	if s.LossPercent < strayLossPercent || !senderUnmoved(f) || f.Outage {
+		return false
+	}
+	// A relay that counts only what it could not repair may count nothing of the picture. The sender has then sent it again, and the viewer has it.
+	return s.PictureUntouched && !s.Resent || s.LostOnly(report.Audio) && viewerLostPicture(f)
+}
+
+// senderUnmoved: it neither cut back nor waited, as it does on a bad uplink.
+func senderUnmoved(f *facts) bool {
+	s := &f.sender
+	return !s.BackedOff && !s.Throttled && !s.Delayed()
+}
+
+// viewerLostPicture: they count a good part as many of the picture's packets lost as of all.
+func viewerLostPicture(f *facts) bool {
+	if f.Viewer == nil {
+		return false
+	}
+	own := f.ViewersLink()
+	_, percent := f.lossAt(&own, report.Video)
+	return percent >= max(strayLossPercent, f.LossPercent/2)
+}
+
+// sendersLossIsAListeners: witnesses got whole what the sender is said to have lost.
+// One is enough if the count looks mirrored. Otherwise they must outnumber those who were hit, as a few clients report falsely.
+func sendersLossIsAListeners(f *facts) bool {
+	s := &f.sender
+	if s.LossPercent == 0 || s.Queued() {
+		return false
+	}
+	fates := f.fates(f.From, anywhere)
+	whole, troubled := fates[window.Clean], fates[window.Together]+fates[window.Already]+fates[window.Later]+fates[window.Grazed]
+	switch {
+	case whole == 0:
+		return false
+	case lossMayBeMirrored(f):
+		return true
+	case s.LostOnly(report.Audio):
+		return whole >= troubled
+	}
+	return senderUnmoved(f) && mostGotTheSpeechWhole(f)
+}
+
+// mostGotTheSpeechWhole: several did, and more than were hit, through a loss so heavy that any browser would have counted it.
+func mostGotTheSpeechWhole(f *facts) bool {
+	plain := f.Speech && f.LossPercent >= episode.SeverePercent && !brief(f) && !vaguelyTimed(f)
+	whole := f.fates(f.From, anywhere)[window.Clean]
+	return plain && whole > 1 && whole > f.audience().hit
+}
+
+// senderLostOnlyBursts: it lost much of its picture and none of its speech, and had no queue.
+// A shallow buffer does that, which may be the relay's or one on the uplink.
+func senderLostOnlyBursts(f *facts) bool { return lostOnlyBursts(&f.sender) && senderLostPackets(f) }
+
+func lostOnlyBursts(s *episode.SenderStats) bool { return s.LostOnly(report.Video) && !s.Delayed() }
+
+// neighbourLostOnlyBursts: so did another sender on the relay, in the same time.
+func neighbourLostOnlyBursts(f *facts) bool {
+	return slices.ContainsFunc(f.neighbours(), func(from string) bool {
+		said := f.statsOf(from)
+		return lostOnlyBursts(&said)
+	})
+}
+
+// sendersRelaysRoomsSuffered: some of its other rooms were hit meanwhile, whenever that began or ended.
+func sendersRelaysRoomsSuffered(f *facts) bool {
+	rooms := f.otherRoomsOn(f.sender.Relay)
+	return rooms != nil && (rooms.FailedMs > 0 || rooms.SinglesOut || rooms.RoomsHit > 0 && stat.Percent(rooms.RoomsHit, rooms.Rooms) >= alikePercent)
+}
+
+// senderStayedInTouch: its checks were answered as usual all through an outage, so its uplink carried them.
+func senderStayedInTouch(f *facts) bool {
+	return f.sender.HeardRelay && senderAnsweredAsUsual(f) && outageLeftNoMarkAtSender(f)
+}
+
+// outageLeftNoMarkAtSender: nothing came, and the sender neither lost packets nor gave its relay up.
+func outageLeftNoMarkAtSender(f *facts) bool {
+	whole := f.Outage && (!f.LossFirst || f.HarmPercent >= wholePercent)
+	return whole && !senderLostSome(f) && !f.sender.CutOff
+}
+
+// sentInVain: the sender went on sending what nobody got. Its speech does not depend on the bandwidth.
+// Its picture does, and may have stopped for those who take a layer that it no longer sends.
+func sentInVain(f *facts) bool {
+	s := &f.sender
+	speechStopped := f.Speech && f.HarmPercent >= wholePercent && !s.MayBeSilent
+	return !s.Queued() && (speechStopped || senderUnmoved(f) && !s.FramesFell && !f.Speech)
+}
+
+// senderWasIgnored: it sent packets over a working uplink, and they did not come. That clears it though no count of loss is in, which
+// comes only once an outage is over. It also explains why it cut back, as a browser does whose packets are never acknowledged.
+func senderWasIgnored(f *facts) bool { return senderStayedInTouch(f) && sentInVain(f) }
+
+// senderMayHaveBeenIgnored: the same by a few answers, which is all that shows of a short outage or without a count of responses.
+func senderMayHaveBeenIgnored(f *facts) bool {
+	answers := f.sender.Answers
+	wasAnswered := answered(answers) && answers.Seen > 1000*tellingAnswers
+	return wasAnswered && outageLeftNoMarkAtSender(f) && sentInVain(f) && !cameLate(f)
+}
+
+// viewersStayedInTouch: their relay went on answering the viewers too, so both ends of the stream were connected.
+func viewersStayedInTouch(f *facts) bool {
+	if f.Viewer != nil {
+		return answeredAsUsual(f.ViewersAnswers())
+	}
+	var all episode.Answers
+	for _, p := range f.peerLinks(f.Link.Relay) {
+		all.Seen, all.Due = all.Seen+p.Seen, all.Due+p.Due
+	}
+	return answeredAsUsual(all)
+}
+
+var (
+	ruleIgnored = rule{
+		name:     ruleDenied.name,
+		sentence: "Inconclusive: either {suspects}, because {audience} got nothing of {sender}, who counted no loss and whose checks the relay went on answering.",
+		missing:  ruleDenied.missing,
+	}
+	ruleBursts = rule{
+		name:     ruleMirrored.name,
+		sentence: "Inconclusive: either {suspects}, because {sender} lost packets of the picture and none of the speech, while others on the same relay had trouble too.",
+		missing:  "the relay's own count of the packets that it dropped",
+	}
+	ruleCountDisputed = rule{
+		name:     ruleMirrored.name,
+		sentence: "Inconclusive: either {suspects}, because {sender} was told of lost packets, and yet most viewers got the stream whole.",
+		missing:  ruleMirrored.missing,
+	}
+	ruleLossNotYetTold = rule{
+		name:     ruleSenderUnheard.name,
+		sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media}, and {sender}'s reports end or show no loss, which a sender is told of only afterwards.",
+		missing:  "the relay's own record of what it got from the sender, or the sender's count of lost packets from after the episode",
+	}
+	ruleLossNotCounted = rule{
+		name:     ruleSenderUnheard.name,
+		sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media}, and {sender}'s reports have no count of lost packets.",
+		missing:  "the sender's count of lost packets",
+	}
+)
+
+// unheardInWords returns the wording for a sender whose account does not settle the episode. Only one that is missing is called so.
+func (f *facts) unheardInWords() rule {
+	switch s := &f.sender; {
+	case !s.Reported || senderAwaited(f) || othersAwaited(f):
+		return ruleSenderUnheard
+	case !s.CountsLoss:
+		return ruleLossNotCounted
+	case !senderLostPackets(f):
+		return ruleLossNotYetTold
+	}
+	return ruleSenderUnheard
+}
