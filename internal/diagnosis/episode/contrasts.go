@@ -124,11 +124,14 @@ func (q *Search) bySendersLine(s *Episode, arrival contrast) (line, queue contra
 	if from == nil {
 		return line, queue
 	}
-	var troubled, lossless, answered, queued, prompt []clock.Span
+	var troubled, lossless, untold, answered, queued, prompt []clock.Span
 	a := from.SessionAt(s.Span)
 	way := Link{UsualRTT: leastRTT(a)}
 	for i := range a.Reports {
 		r := &a.Reports[i]
+		if savedUp(a, i) {
+			untold = append(untold, r.Interval().Widen(slowFeedbackMs-report.DefaultDur, 0))
+		}
 		if r.At.Err > VagueErrMs || !r.Interval().Overlaps(s.Span.Widen(0, feedbackMs)) {
 			continue
 		}
@@ -154,7 +157,7 @@ func (q *Search) bySendersLine(s *Episode, arrival contrast) (line, queue contra
 	}
 	with := unite(troubled).bridge(checkGapMs)
 	// A sender who is cut off hears of no loss either, so in an outage it takes answers to their checks.
-	well := unite(lossless).bridge(VagueErrMs).minus(arrival.with.widen(report.DefaultDur).minus(unite(answered).bridge(checkGapMs)))
+	well := unite(lossless).bridge(VagueErrMs).minus(unite(untold)).minus(arrival.with.widen(report.DefaultDur).minus(unite(answered).bridge(checkGapMs)))
 	// A round trip goes stale in an outage, and the checks that were held up are answered as it ends.
 	stale := arrival.with.widen(checkGapMs / 2)
 	queue.with = unite(queued).bridge(checkGapMs).minus(stale)

@@ -174,7 +174,10 @@ func (q *Search) SentLossy() bool {
 	own := q.Senders[q.Person]
 	return own != nil && slices.ContainsFunc(q.watched, func(stream window.Stream) bool {
 		return slices.ContainsFunc(own.accounts, func(a *account.Account) bool {
-			return stream.Kind == report.Audio && lostSpeechIn(a, stream.Track, q.Span) || lostHeavilyIn(a, stream.Track, q.Span)
+			if stream.Kind != report.Audio {
+				return lostHeavilyIn(a, stream.Track, q.Span)
+			}
+			return (lostSpeechIn(a, stream.Track, q.Span) || lostHeavilyIn(a, stream.Track, q.Span)) && !lostSpeechAlone(a, q.Span)
 		})
 	})
 }

@@ -180,3 +180,57 @@ func (s *Episode) WayOutTo(p *PeerLink, sent *SpeechCounts) WayOut {
 	}
 	return WayOutUnknown
 }
+
+// sentOf adds up what a report says was sent and lost of one kind of track.
+func sentOf(r *account.Placed, kind report.Kind) (c packetCount) {
+	for i := range r.Sent {
+		if t := &r.Sent[i]; t.Kind == kind && t.Lost.Known() {
+			c.sent, c.lost = c.sent+min(mostCount, max(0, count(t.Packets))), c.lost+min(mostCount, max(0, count(t.Lost)))
+		}
+	}
+	return c
+}
+
+// savedUp reports whether the report at an index books speech that may have been lost in any of the last seconds.
+// The reports beside it book none, and the picture lost far less than in a burst or an outage of that moment.
+func savedUp(a *account.Account, i int) bool {
+	speech := sentOf(&a.Reports[i], report.Audio)
+	if speech.lost < 2*leastExplainPackets || i == 0 {
+		return false
+	}
+	lostNone := func(j int) bool { return j == len(a.Reports) || sentOf(&a.Reports[j], report.Audio).lost == 0 }
+	picture := sentOf(&a.Reports[i], report.Video)
+	withPicture := picture.sent > 0 && 2*stat.Percent(picture.lost, picture.sent) >= stat.Percent(speech.lost, max(1, speech.sent))
+	return lostNone(i-1) && lostNone(i+1) && !withPicture
+}
+
+// savedUpAfter returns the report, if any, in which a slow relay tells of speech that was lost in a span, after a prompt one would have.
+func savedUpAfter(a *account.Account, span clock.Span) []*account.Placed {
+	for i := range a.Reports {
+		r := &a.Reports[i]
+		late := r.Interval().From >= span.To+feedbackMs-report.DefaultDur
+		if late && r.At.End <= span.To+slowFeedbackMs && savedUp(a, i) {
+			return []*account.Placed{r}
+		}
+	}
+	return nil
+}
+
+// lostSpeechAlone reports whether the picture lost nothing in or before any report of a span that books lost speech.
+// That is how a relay passes on a listener's loss.
+func lostSpeechAlone(a *account.Account, span clock.Span) bool {
+	var told []clock.Span
+	for i := range a.Reports {
+		if r := &a.Reports[i]; span.Contains(r.At.End) && sentOf(r, report.Audio).lost >= leastExplainPackets {
+			told = append(told, r.Interval().Widen(slowFeedbackMs-promptFeedbackMs, 0))
+		}
+	}
+	var speech, picture packetCount
+	times := unite(told)
+	for i := range a.Reports {
+		if r := &a.Reports[i]; times.Overlap(r.Interval()) > 0 {
+			speech, picture = speech.plus(sentOf(r, report.Audio)), picture.plus(sentOf(r, report.Video))
+		}
+	}
+	return picture.lost == 0 && picture.sparedBy(speech)
+}

@@ -116,8 +116,8 @@ func (s *Sender) readStats(span clock.Span, blur int64, outage, cut, older bool)
 	shown := span.To + promptFeedbackMs
 	if outage {
 		p.until = append(p.until, lumpAfter(a, span)...)
-	}
-	if !outage {
+	} else {
+		p.until = append(p.until, savedUpAfter(a, span)...)
 		shown = min(shown, span.From+2*blur+feedbackMs+report.DefaultDur)
 	}
 	t.Complete = s.ReportedOn(clock.Span{From: span.From, To: min(span.To, shown)}) && unbroken(p.until, shown)
@@ -313,8 +313,7 @@ func (t *SenderStats) readLoss(of *report.Sent, p *phases, span clock.Span) {
 	usualLost = min(usualLost, min(mostCount, packets*usualMs/max(1, span.Length()))*chronicPercent/100)
 	lost -= usualLost * lostMs / usualMs
 	if counted {
-		t.byKind[of.Kind].sent += packets
-		t.byKind[of.Kind].lost += max(0, lost)
+		t.byKind[of.Kind] = t.byKind[of.Kind].plus(packetCount{packets, max(0, lost)})
 	}
 	if lost >= leastExplainPackets {
 		t.Lost += lost
@@ -395,6 +394,10 @@ func (t *SenderStats) LossExplains(harmPercent int64) bool {
 
 // packetCount is how many packets were sent, and how many of them lost.
 type packetCount struct{ sent, lost int64 }
+
+func (c packetCount) plus(o packetCount) packetCount {
+	return packetCount{c.sent + o.sent, c.lost + o.lost}
+}
 
 // sparedBy reports whether the track lost next to nothing where the other's share of loss would have cost it many packets.
 func (c packetCount) sparedBy(other packetCount) bool {

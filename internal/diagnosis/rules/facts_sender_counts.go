@@ -21,7 +21,7 @@ func lossMayBeMirrored(f *facts) bool {
 		return false
 	}
 	// A relay that counts only what it could not repair may count nothing of the picture. The sender has then sent it again, and the viewer has it.
-	return s.PictureUntouched && !s.Resent || s.LostOnly(report.Audio) && viewerLostPicture(f)
+	return s.PictureUntouched && !s.Resent || s.LostOnly(report.Audio) && viewersLostPicture(f)
 }
 
 // senderUnmoved: it neither cut back nor waited, as it does on a bad uplink.
@@ -30,14 +30,17 @@ func senderUnmoved(f *facts) bool {
 	return !s.BackedOff && !s.Throttled && !s.Delayed()
 }
 
-// viewerLostPicture: they count a good part as many of the picture's packets lost as of all.
-func viewerLostPicture(f *facts) bool {
-	if f.Viewer == nil {
-		return false
+// viewersLostPicture: the viewer, or most of an audience's sample, lost the picture's packets at over half the rate of the speech's.
+func viewersLostPicture(f *facts) bool {
+	lostPicture := func(p *episode.PeerLink) bool {
+		_, picture := f.lossAt(p, report.Video)
+		_, speech := f.lossAt(p, report.Audio)
+		return picture >= max(strayLossPercent, speech/2)
 	}
-	own := f.ViewersLink()
-	_, percent := f.lossAt(&own, report.Video)
-	return percent >= max(strayLossPercent, f.LossPercent/2)
+	if f.Viewer != nil {
+		return lostPicture(new(f.ViewersLink()))
+	}
+	return f.mostOfSample(lostPicture)
 }
 
 // sendersLossIsAListeners: witnesses got whole what the sender is said to have lost.
@@ -51,7 +54,8 @@ func sendersLossIsAListeners(f *facts) bool {
 	whole, troubled := fates[window.Clean], fates[window.Together]+fates[window.Already]+fates[window.Later]+fates[window.Grazed]
 	switch {
 	case whole == 0:
-		return false
+		// Nobody shows how far the stream got, but the picture's packets that the viewer lacks did reach the relay.
+		return f.Viewer != nil && s.PictureUntouched && lossMayBeMirrored(f) && viewersLostPicture(f)
 	case lossMayBeMirrored(f):
 		return true
 	case s.LostOnly(report.Audio):
@@ -95,15 +99,21 @@ func senderStayedInTouch(f *facts) bool {
 // outageLeftNoMarkAtSender: nothing came, and the sender neither lost packets nor gave its relay up.
 func outageLeftNoMarkAtSender(f *facts) bool {
 	whole := f.Outage && (!f.LossFirst || f.HarmPercent >= wholePercent)
-	return whole && !senderLostSome(f) && !f.sender.CutOff
+	// Checks can be answered between brief outages, which only the sender's count would show.
+	wouldShow := f.sender.CountsLoss || f.WorstMs >= 2*longestCheckGapMs
+	return whole && wouldShow && !senderLostSome(f) && !f.sender.CutOff
 }
 
 // sentInVain: the sender went on sending what nobody got. Its speech does not depend on the bandwidth.
 // Its picture does, and may have stopped for those who take a layer that it no longer sends.
 func sentInVain(f *facts) bool {
 	s := &f.sender
-	speechStopped := f.Speech && f.HarmPercent >= wholePercent && !s.MayBeSilent
-	return !s.Queued() && (speechStopped || senderUnmoved(f) && !s.FramesFell && !f.Speech)
+	if !f.Speech {
+		return senderUnmoved(f) && !s.FramesFell
+	}
+	// Pauses in speech are no loss, and leave the share short of all.
+	stoppedBarPauses := f.Dark[report.Audio] && !f.LossFirst && f.HarmPercent >= episode.MostPercent
+	return !s.Queued() && !s.MayBeSilent && (f.HarmPercent >= wholePercent || stoppedBarPauses)
 }
 
 // senderWasIgnored: it sent packets over a working uplink, and they did not come. That clears it though no count of loss is in, which
@@ -147,7 +157,7 @@ var (
 	}
 	ruleLossNotYetTold = rule{
 		name:     ruleSenderUnheard.name,
-		sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media}, and {sender}'s reports end or show no loss, which a sender is told of only afterwards.",
+		sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media}, and {sender}'s reports show no loss, which a sender may be told of only once it is over.",
 		missing:  "the relay's own record of what it got from the sender, or the sender's count of lost packets from after the episode",
 	}
 	ruleLossNotCounted = rule{
@@ -159,8 +169,10 @@ var (
 
 // unheardInWords returns the wording for a sender whose account does not settle the episode. Only one that is missing is called so.
 func (f *facts) unheardInWords() rule {
-	switch s := &f.sender; {
-	case !s.Reported || senderAwaited(f) || othersAwaited(f):
+	s := &f.sender
+	reportedThroughout := s.Reported && f.search.Senders[f.From].ReportedOn(f.Span) && !unfinished(f)
+	switch {
+	case !reportedThroughout || senderAwaited(f) || othersAwaited(f):
 		return ruleSenderUnheard
 	case !s.CountsLoss:
 		return ruleLossNotCounted

@@ -108,7 +108,7 @@ func peersShortOfChecks(f *facts) bool {
 
 // lostOnTheWayOutToo: the sender lost speech on its way to the relay, with no queue to show where, and several on that relay lost more of it.
 func lostOnTheWayOutToo(f *facts) bool {
-	partial := !f.Outage || f.LossFirst && (!nearlyAllLost(f) || peersGotSome(f))
+	partial := !f.Outage || f.LossFirst && (f.HarmPercent < wholePercent || peersGotSome(f))
 	lostSpeech := f.sender.Complete && f.sender.HasVoice && senderLostPackets(f)
 	if !partial || !lostSpeech || capsQueueShows(f) {
 		return false
