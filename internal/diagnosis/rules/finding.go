@@ -106,6 +106,9 @@ func (q *evaluation) classify(groups []*episode.Group) ([]*finding, error) {
 	if err := q.heedHearsay(findings); err != nil {
 		return nil, err
 	}
+	if err := q.heedSurveys(findings); err != nil {
+		return nil, err
+	}
 	q.Unwitnessed = q.Unwitnessed || slices.ContainsFunc(findings, (*finding).audienceUnheard)
 	findings = slices.DeleteFunc(findings, func(f *finding) bool {
 		// A long or vaguely placed report reaches into the span with trouble that the witnesses may place after it.
