@@ -85,6 +85,12 @@ func neighbourLostOnlyBursts(f *facts) bool {
 	})
 }
 
+// bothEndsLostOnlyPicture: the viewer lost packets of the picture while the speech came whole, and the sender counts some of them.
+// A relay that counts only what it could not repair leaves no more than that of a loss on the way in.
+func bothEndsLostOnlyPicture(f *facts) bool {
+	return f.Lossy && !f.Speech && f.SiblingIntact && f.sender.Lost > 0 && nobodyGotItWhole(f) && !viewersOwnWayFailed(f)
+}
+
 // sendersRelaysRoomsSuffered: some of its other rooms were hit meanwhile, whenever that began or ended.
 func sendersRelaysRoomsSuffered(f *facts) bool {
 	rooms := f.otherRoomsOn(f.sender.Relay)
@@ -140,6 +146,10 @@ func viewersStayedInTouch(f *facts) bool {
 }
 
 var (
+	ruleRelayIgnored = rule{
+		name:     ruleSenderRelay.name,
+		sentence: "Relay {relay}, which {sender} sends through: {audience} got nothing of {whose} {media}, while it went on answering the checks of both ends.",
+	}
 	ruleIgnored = rule{
 		name:     ruleDenied.name,
 		sentence: "Inconclusive: either {suspects}, because {audience} got nothing of {sender}, who counted no loss and whose checks the relay went on answering.",
