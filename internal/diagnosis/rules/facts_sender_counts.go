@@ -50,8 +50,7 @@ func sendersLossIsAListeners(f *facts) bool {
 	if s.LossPercent == 0 || s.Queued() {
 		return false
 	}
-	fates := f.fates(f.From, anywhere)
-	whole, troubled := fates[window.Clean], fates[window.Together]+fates[window.Already]+fates[window.Later]+fates[window.Grazed]
+	whole, troubled := f.wholeAndTroubled()
 	switch {
 	case whole == 0:
 		// Nobody shows how far the stream got, but the picture's packets that the viewer lacks did reach the relay.
@@ -64,11 +63,20 @@ func sendersLossIsAListeners(f *facts) bool {
 	return senderUnmoved(f) && mostGotTheSpeechWhole(f)
 }
 
-// mostGotTheSpeechWhole: several did, and more than were hit, through a loss so heavy that any browser would have counted it.
+// mostGotTheSpeechWhole: more did than had trouble, the viewer included, through a loss so heavy that any browser would have counted it.
 func mostGotTheSpeechWhole(f *facts) bool {
 	plain := f.Speech && f.LossPercent >= episode.SeverePercent && !brief(f) && !vaguelyTimed(f)
-	whole := f.fates(f.From, anywhere)[window.Clean]
-	return plain && whole > 1 && whole > f.audience().hit
+	whole, troubled := f.wholeAndTroubled()
+	return plain && whole > troubled+1
+}
+
+// wholeAndTroubled counts the witnesses who show nothing, and those who had trouble with the sender at any time in the episode.
+func (f *facts) wholeAndTroubled() (whole, troubled int) {
+	fates := f.fates(f.From, anywhere)
+	for _, n := range fates {
+		troubled += n
+	}
+	return fates[window.Clean], troubled - fates[window.Clean]
 }
 
 // senderLostOnlyBursts: it lost much of its picture and none of its speech, and had no queue.
