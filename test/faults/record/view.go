@@ -33,6 +33,7 @@ func ReadView(text []byte) (View, error) {
 		delete(person, "watermark")
 	}
 	forgetIncidents(fields)
+	forgetMissing([]any{fields["everyone"], fields["relays"], fields["tracks"]})
 	v := View{Reports: census.Reports, Fields: map[string]uint32{}}
 	for name, value := range fields {
 		hash, err := hashOf(value)
@@ -42,6 +43,19 @@ func ReadView(text []byte) (View, error) {
 		v.Fields[name] = hash
 	}
 	return v, nil
+}
+
+// forgetMissing takes out of a timeline's rows their shares of "expected", which depends on when one asks.
+func forgetMissing(rows any) {
+	switch rows := rows.(type) {
+	case []any:
+		for _, row := range rows {
+			forgetMissing(row)
+		}
+	case map[string]any:
+		delete(rows, "missing")
+		forgetMissing(rows["relays"])
+	}
 }
 
 // forgetIncidents takes out of a verdict what an incident of its time changes, as that is judged a little later: whether it clears
