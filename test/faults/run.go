@@ -119,8 +119,10 @@ func (r run) suffer(ctx context.Context, binary string, events *record.Writer) (
 		config.NewFlags = []string{"--archive=" + bucket.Location, "--keep-local=" + rig.KeepLocal.String()}
 	}
 	if r.oldBinary != "" {
+		var failed error
 		config.FirstRelease, err = rig.IsFirstRelease(ctx, r.oldBinary)
-		if err != nil {
+		config.Rolls, failed = rig.Rolls(ctx, r.oldBinary)
+		if err := errors.Join(err, failed); err != nil {
 			return err
 		}
 	}

@@ -32,6 +32,8 @@ type Config struct {
 	OldBinary string
 	// FirstRelease says that the OldBinary is of release 1.0.0, which has no archive, webhook, settings or incidents.
 	FirstRelease bool
+	// Rolls says that the OldBinary is of release 4.0.0 or later, which is founded by init and upgraded with no stop.
+	Rolls bool
 	// Port is the first of the 1,000 ports among which the rig finds a free block. The default is DefaultPort.
 	Port  int
 	Edges int
@@ -94,6 +96,12 @@ func IsFirstRelease(ctx context.Context, binary string) (bool, error) {
 	return !strings.Contains(string(help), "--archive"), err
 }
 
+// Rolls reports whether a binary is of release 4.0.0 or later. That brought the command init.
+func Rolls(ctx context.Context, binary string) (bool, error) {
+	help, err := exec.CommandContext(ctx, binary, "--help").Output()
+	return strings.Contains(string(help), "\n  init "), err
+}
+
 // Start founds a cluster, and waits until it is whole. The caller must Stop it.
 func Start(ctx context.Context, config Config) (r *Rig, err error) {
 	r = &Rig{Config: config, clusterKey: "first"}
@@ -129,7 +137,7 @@ func Start(ctx context.Context, config Config) (r *Rig, err error) {
 	}
 	r.start(r.all()...)
 	r.publish()
-	if r.OldBinary == "" { // or the nodes found it by themselves
+	if r.OldBinary == "" || r.Rolls { // or the nodes found it by themselves
 		r.must(r.init(ctx, r.Nodes[0], r.InitFlags...))
 	}
 	if err := errors.Join(r.err, r.waitWhole(ctx)); err != nil {

@@ -24,16 +24,58 @@ const backWithin = time.Minute
 
 // TrustOldWebhook passes on the secret that the OldBinary signs its posts with, which is not today's.
 func (r *Rig) TrustOldWebhook(ctx context.Context, trust func(secret string) error) error {
-	if r.FirstRelease {
+	if r.FirstRelease || r.Rolls {
 		return nil
 	}
 	secret, err := exec.CommandContext(ctx, r.OldBinary, "keys", "webhook-secret", "--keys", r.keysPath()).Output()
 	return errors.Join(err, trust(strings.TrimSpace(string(secret))))
 }
 
-// upgrade stops the whole cluster, and starts it with the new binary. An operator has first tried to roll it.
 func (n *Nemesis) upgrade() error {
 	n.event.Fault.Incidents = !n.FirstRelease
+	replace, refusal := n.stopAndUpgrade, "unknown format version"
+	if n.Rolls {
+		replace, refusal = n.rollUpgrade, "this release reads"
+	}
+	if err := replace(); err != nil {
+		return err
+	}
+	for _, p := range n.all() {
+		if err := Eventually(n.ctx, func() error { return n.upgraded(p) }); err != nil {
+			return err
+		}
+	}
+	return n.goBackByMistake(n.anyOf(n.Nodes), refusal)
+}
+
+// rollUpgrade replaces the nodes and then the edges, and lets each mix of releases apply and seal the log for a while.
+// The first node goes back once, and one crashes while the last still runs the old release.
+func (n *Nemesis) rollUpgrade() error {
+	rollTo := func(p *Process, old bool) error {
+		err := n.roll(p, func() { p.old = old })
+		n.hold(n.Lateness, 2*n.Lateness)
+		return err
+	}
+	if err := errors.Join(rollTo(n.Nodes[0], false), rollTo(n.Nodes[0], true)); err != nil {
+		return err
+	}
+	for _, p := range n.all() {
+		if lastNode := p == n.Nodes[len(n.Nodes)-1]; lastNode {
+			kill(n.victim)
+			n.hold(3*time.Second, 7*time.Second)
+			if err := n.waitWhole(n.ctx); err != nil {
+				return err
+			}
+		}
+		if err := rollTo(p, false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// stopAndUpgrade stops the whole cluster, and starts it with the new binary. An operator has first tried to roll it.
+func (n *Nemesis) stopAndUpgrade() error {
 	if err := n.rollByMistake(n.anyOf(n.Nodes)); err != nil {
 		return err
 	}
@@ -64,12 +106,7 @@ func (n *Nemesis) upgrade() error {
 	if took := time.Since(began); took > backWithin {
 		return fmt.Errorf("the cluster was whole only %s after its start", took)
 	}
-	for _, p := range n.all() {
-		if err := Eventually(n.ctx, func() error { return n.upgraded(p) }); err != nil {
-			return err
-		}
-	}
-	return n.goBackByMistake(n.anyOf(n.Nodes))
+	return nil
 }
 
 // rollByMistake starts the new binary beside the old cluster. It must say what to do, and leave its directory to the old release.
@@ -92,7 +129,7 @@ func (n *Nemesis) rollByMistake(p *Process) error {
 }
 
 // goBackByMistake starts the old binary on a converted directory, which it must refuse.
-func (n *Nemesis) goBackByMistake(p *Process) error {
+func (n *Nemesis) goBackByMistake(p *Process, refusal string) error {
 	end(syscall.SIGTERM, p)
 	return n.leavesDiskAlone(p, func() error {
 		ctx, cancel := context.WithTimeout(n.ctx, patience)
@@ -101,7 +138,7 @@ func (n *Nemesis) goBackByMistake(p *Process) error {
 		defer func() { p.old = false }()
 		old := exec.CommandContext(ctx, n.OldBinary, n.arguments(p)...)
 		old.Env = append(os.Environ(), n.Env...)
-		if out, _ := old.CombinedOutput(); !strings.Contains(string(out), "unknown format version") {
+		if out, _ := old.CombinedOutput(); !strings.Contains(string(out), refusal) {
 			return fmt.Errorf("the old release does not refuse a converted directory, and says: %.500s", out)
 		}
 		return nil
