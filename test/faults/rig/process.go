@@ -70,7 +70,8 @@ func (r *Rig) arguments(p *Process) []string {
 		peers = []string{p.peer}
 	}
 	keys := r.keysPath()
-	if knowsEdgeKeys := !p.old || !r.FirstRelease; p.dir == "" && knowsEdgeKeys {
+	// Release 1.0.0 has no file for edges, and with one 4.0.0 cuts off every export.
+	if p.dir == "" && !p.old {
 		keys = r.edgeKeysPath()
 	}
 	shared := []string{
