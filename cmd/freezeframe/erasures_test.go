@@ -6,13 +6,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/freezeframe/internal/storage/backup"
 )
 
-func TestAnEarlierReleasesBackupNeedsTheLogThatHasItsRequest(t *testing.T) {
+func TestAnEarlierReleasesBackupNeedsTheOperatorsWordAndSaysWhetherALogHasItsRequest(t *testing.T) {
 	taken := time.Date(2027, 1, 4, 12, 0, 0, 0, time.UTC)
 	var content bytes.Buffer
 	path, log := filepath.Join(t.TempDir(), "backup.zip"), filepath.Join(t.TempDir(), "audit.jsonl")
@@ -31,8 +32,26 @@ func TestAnEarlierReleasesBackupNeedsTheLogThatHasItsRequest(t *testing.T) {
 		if _, err := readErasures(path, []string{log}, true); err != nil {
 			t.Errorf("on the operator's word, the log gives %v", err)
 		}
-		if _, err := readErasures(path, []string{log}, false); (err == nil) != c.fits {
+		if _, err := readErasures(path, []string{log}, false); err == nil || strings.Contains(err.Error(), "has a request") != c.fits {
 			t.Errorf("with %s, it gives %v", entry, err)
 		}
+	}
+}
+
+// Neither names its cluster, and the other cluster took a backup in the same minute. Its log is thus, byte for byte, what ours would be
+// had we erased that room. See journal/bugs/rehearsal-erases-real-room.md.
+func TestAnEarlierReleasesBackupRefusesTheLogsOfAnotherClusterThatTookOneAtTheSameTime(t *testing.T) {
+	const theirs = `{"v":1,"time":"2027-01-04T12:00:05Z","action":"backup","outcome":"ok"}
+{"v":1,"time":"2027-01-04T16:00:00Z","action":"erase_room","room":"7731","outcome":"ok"}
+`
+	var ours bytes.Buffer
+	path, log := filepath.Join(t.TempDir(), "backup.zip"), filepath.Join(t.TempDir(), "audit.jsonl")
+	err := errors.Join(backup.Write(&ours, backup.Manifest{Taken: time.Date(2027, 1, 4, 12, 0, 0, 0, time.UTC)}, nil),
+		os.WriteFile(path, ours.Bytes(), 0o600), os.WriteFile(log, []byte(theirs), 0o600))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := readErasures(path, []string{log}, false); err == nil || !strings.Contains(err.Error(), "--trust-logs") {
+		t.Errorf("another cluster's log gives %v", err)
 	}
 }

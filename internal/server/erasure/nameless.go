@@ -21,10 +21,10 @@ const (
 	logSlack = time.Minute
 )
 
-// CheckOwner fails if nothing ties audit logs to a backup from before release 4.0.0.
+// CheckOwner fails for every backup from before release 4.0.0, and says what the audit logs show of it.
 //
-// Neither names its cluster, so another cluster's logs would pass, and the restore would repeat none of the right erasures.
-// But such a backup needs the logs of all the nodes, and one of those has the request for that very backup.
+// Neither names its cluster, so with another cluster's logs the restore would repeat the wrong erasures. The right logs have
+// the request for that very backup. That proves nothing, as one job may back up several clusters, but helps the operator to decide.
 func CheckOwner(logs []string, from *backup.Manifest, backupBytes int64) error {
 	if from.Origin != 0 {
 		return nil
@@ -35,8 +35,13 @@ func CheckOwner(logs []string, from *backup.Manifest, backupBytes int64) error {
 	}
 	took := min(longestBackup, backupSetUp+time.Duration(backupBytes/slowestBackup)*time.Second)
 	for _, path := range paths {
-		if found, err := logsBackup(path, from.Taken, took); found || err != nil {
+		found, err := logsBackup(path, from.Taken, took)
+		if err != nil {
 			return err
+		}
+		if found {
+			return fmt.Errorf("a backup from before release 4.0.0 does not name its cluster, so nothing proves that these logs are that cluster's. "+
+				"%s has a request for a backup at about %s, when this one was taken, but so may another cluster's log", path, from.Taken.Format(time.RFC3339))
 		}
 	}
 	return fmt.Errorf("none of these logs has the request for this backup, of %s, so they are too few or another cluster's. "+
