@@ -527,14 +527,16 @@ func TestCopiesKeepEveryBlockWhateverHappens(t *testing.T) {
 		rng, archive := rand.New(rand.NewPCG(seed, 9)), newShelf(t)
 		copies := []*replica{archive.replica(t), archive.replica(t), archive.replica(t)}
 		wants := []contents{empty(), empty(), empty()}
+		archive.committed = copies[0]
 		if seed%2 == 1 {
 			archive.now, archive.quarter = 1, 100_000 // so that blocks are still recent when a copy is rebuilt
 		}
 		for step := range uint64(60) {
 			for i, r := range copies {
 				c := randomChange(t, rand.New(rand.NewPCG(seed, step)), r.Store, wants[i])
-				if rng.IntN(3) > 0 {
-					c.add(t, lanes, stretch(c.after.Index), strings.Repeat("x", 1+i)) // each copy's own cut
+				// Each copy has its own cut of one lane. As copies hold the same reports, those cover the same time.
+				if rng.IntN(3) > 0 || step < 8 {
+					c.add(t, lanes, stretch(1).Cover(stretch(c.after.Index)), strings.Repeat("x", 1+i))
 				}
 				wants[i] = c.finish(t)
 			}

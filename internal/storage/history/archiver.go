@@ -19,8 +19,6 @@ const (
 	transferWithin = 15 * time.Minute
 	// renewWithin is ample for the few small objects with which a round begins.
 	renewWithin = 30 * time.Second
-	// askLogWithin outlasts an election.
-	askLogWithin = 5 * time.Second
 	// surveyEvery, in ms, is how often the archive's list of packs is compared with the catalog's.
 	surveyEvery = 3_600_000
 	// standInAfter periods with no new pack, a follower does the leader's work.
@@ -174,9 +172,11 @@ func (a *Archiver) discover(ctx context.Context, now int64) error {
 // link fails after it has linked a pack that is damaged, so that an archive that damages everything gets one pack a round.
 func (a *Archiver) link(ctx context.Context, id uint64, now int64) error {
 	r, err := a.store.readPack(ctx, a.cluster, id, nil)
-	givenUp := errors.Is(err, errAhead) && a.wasGivenUp(ctx, r.lastCommit)
+	givenUp := errors.Is(err, errAhead)
 	if givenUp {
-		r, err = a.store.readPackUpTo(ctx, a.cluster, id, r.lastCommit, nil)
+		r, err = a.store.readGivenUp(ctx, a.cluster, id, r.lastCommit)
+	} else if err == nil {
+		err = a.store.markGivenUp(ctx, &r)
 	}
 	if err == nil {
 		err = a.store.link(a.cluster, id, &r, now)
@@ -191,19 +191,6 @@ func (a *Archiver) link(ctx context.Context, id uint64, now int64) error {
 		a.status.Damaged++
 	}
 	return repacking(r.damage)
-}
-
-// wasGivenUp reports whether the commit of a pack that has been read is sure to have been lost in a vouch. A pack is written
-// only after its commits, so otherwise the log has got that far. In doubt, the copy waits as one that is behind does.
-func (a *Archiver) wasGivenUp(ctx context.Context, commit uint64) bool {
-	s := a.store
-	if s.archive.Committed == nil {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, askLogWithin)
-	defer cancel()
-	committed, err := s.archive.Committed(ctx, s.shard)
-	return err == nil && committed < commit
 }
 
 func repacking(damage error) error {

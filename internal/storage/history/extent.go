@@ -131,7 +131,7 @@ func (c *catalog) eachBlockOf(lane uint64, visit func(stored) error) error {
 
 // droppedLane records that a lane was erased, because a pack that holds it may be found only later.
 type droppedLane struct {
-	// index is that of the commit that dropped it, and until the latest end of its blocks.
+	// index is that of the commit that dropped it, or 0 if only extents that were given up must go. until is the latest end of its blocks.
 	index uint64
 	until int64
 	// The lane's parts of packs that have a report from sparedFrom on are not overwritten, as a thin backup may need them.

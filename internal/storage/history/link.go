@@ -117,6 +117,9 @@ func (s *Store) link(cluster, id uint64, r *reading, now int64) error {
 				return err
 			case f.blank:
 				continue
+			case f.givenUp:
+				f.state = erased
+				e[string(numberKey(droppedPrefix, f.lane))] = dropped[f.lane].awaitingErasure(&f.extent).value()
 			case gone:
 				f.state = dropped[f.lane].stateOf(&f.extent)
 			case f.sound && same:

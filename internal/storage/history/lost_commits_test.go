@@ -3,8 +3,6 @@ package history_test
 import (
 	"math/rand/v2"
 	"testing"
-
-	"example.com/freezeframe/internal/lib/knownbug"
 )
 
 const lostCommits = 20
@@ -95,14 +93,40 @@ func TestACopyWaitsForAPackThatItsGroupHasCommitted(t *testing.T) {
 	}
 }
 
-// Nothing that is left says whose that lane was. See journal/bugs/vouch-leaves-erased-in-archive.md.
+// Nothing that is left says whose that lane was, so it goes without an erasure.
 func TestARoomThatOnlyLostCopiesHadLeavesTheArchive(t *testing.T) {
-	if knownbug.Expect(t, "the lane is still in") {
-		return
+	for _, commits := range []int{0, 2 * lostCommits} {
+		for _, idIsReused := range []bool{false, true} {
+			r, want, secret := fork(t, 2)
+			if idIsReused {
+				c := begin(r.Store, want)
+				c.add(t, 2, stretch(5), "another room")
+				want = c.finish(t)
+			}
+			want = idle(t, r, want, commits)
+			must(t, r.shelf.pass(8, r))
+			if found := r.shelf.holders(t, secret); len(found) > 0 {
+				t.Errorf("after %d commits, the lane is still in %v", commits, found)
+			}
+			r.restart()
+			expect(t, r.Store, want)
+		}
 	}
-	r, _, secret := fork(t, 2)
-	must(t, r.shelf.pass(8, r))
-	if found := r.shelf.holders(t, secret); len(found) > 0 {
-		t.Errorf("the lane is still in %v", found)
+}
+
+// It is the lost copy that runs on here, and takes the packs of the new log for those of another history.
+func TestACopyThatAVouchLeftOutOverwritesNothing(t *testing.T) {
+	archive := newShelf(t)
+	leftOut, current := archive.replica(t), archive.replica(t)
+	idle(t, leftOut, empty(), lostCommits)
+	c := begin(current.Store, empty())
+	c.add(t, 1, stretch(1), "after the vouch")
+	want := c.finish(t)
+	must(t, archive.pass(8, current))
+	if current.segmentBytes() > 0 {
+		t.Fatal("the archive does not have the only copy")
 	}
+	must(t, archive.pass(8, leftOut))
+	current.restart()
+	expect(t, current.Store, want)
 }

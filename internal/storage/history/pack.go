@@ -74,6 +74,8 @@ type found struct {
 	contents [][]byte
 	// sound says that every page has passed its checksum, and blank that an erasure has overwritten them all.
 	sound, blank bool
+	// givenUp says that it is of commits which the log has lost in a vouch.
+	givenUp bool
 }
 
 // packReader goes through a pack from its start. Its errors are errPack, or those of its source.
