@@ -94,6 +94,6 @@ func newEraseCommand() *cobra.Command {
 			}
 			return insist(cmd.Context(), func() error { return client.EraseName(cmd.Context(), args[0], args[1]) })
 		},
-	})
+	}, newRepeatCommand(cluster.client))
 	return cmd
 }

@@ -8,6 +8,6 @@
 
 **What no fix can do.** Let the person instead join again after the erasure, and be registered only as they leave. The backup, the logs and the request are the same, and that name must be stored. The cluster's own tombstones could part the two, but are lost with it.
 
-**Test.** `TestALeftAtAfterARestoreStoresNoNameThatAnEarlierReleaseErased` is expected to fail. A backup that is taken after the upgrade has the tombstones.
+**Test.** `TestAnErasureThatAnEarlierReleaseLoggedCannotTellASessionThatWasAheadFromANewOne` plays both histories. It is an accepted limit. A backup that is taken after the upgrade has the tombstones.
 
 **Cost.** None, as nothing was changed. For the same reason, [such a session of an erased room](old-erasure-voids-new-stay.md) is stored again without its name if the room's id is in use again.

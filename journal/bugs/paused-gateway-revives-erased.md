@@ -12,4 +12,10 @@
 
 **Cost.** One system call for each registration. A proxy must close its connection when its client does, as nothing else tells of that.
 
-**What no fix can do.** A proxy that holds a request, and keeps its own connection open, delivers the same bytes at the same time as a backend that loads the room again. Refusing both would drop what the manual allows. `TestARegistrationThatAProxyDeliversAfterItsCallerHasGoneBringsNothingBack` is expected to fail.
+**What was left.** A proxy that holds a request, and keeps its own connection open, delivers the same bytes at the same time as a backend that loads the room again. Refusing both would drop what the manual allows. `TestARegistrationThatAProxyDeliversAfterItsCallerHasGoneBringsNothingBack` was marked as a known bug in 4.0.0.
+
+## The proxy
+
+The two requests no longer have the same bytes, as [loading an erased room again must now name the erasure](../erased-data-returns.md#a-delayed-registration). That test passes, with `TestOnlyAReloadThatNamesTheErasureBringsBackASessionOfAnErasedRoom`, and the seeded model has such a proxy.
+
+**What no fix can do.** A session that the cluster has never had, and that gives no `joined_at` or a later one, joins after the erasure by its own account. It is the twin of the next meeting's first.

@@ -22,4 +22,8 @@ These were left out at first, as there can be millions. So one that was register
 
 **Cost.** A room's erasure reads its tombstones once more, and takes up to ten entries of the list. After a restore, new sessions without `joined_at` can lose their names in a large room that was erased.
 
-**What is left.** In such a room, the `left_at` of a session that was registered ahead stores it again without its name, if the backup lacks it. The restored cluster has the same logs and gets the same request if that session is new, and is registered only as it ends. Dropping both would lose an acknowledged registration, and only a list of every session could part them. `TestALeftAtAfterARestoreStoresNoSessionOfALargeErasedRoom` is expected to fail.
+**What was left.** In such a room, the `left_at` of a session that was registered ahead stores it again without its name, if the backup lacks it. The restored cluster has the same logs and gets the same request if that session is new, and is registered only as it ends. Dropping both would lose an acknowledged registration, and only a list of every session could part them. `TestALeftAtAfterARestoreStoresNoSessionOfALargeErasedRoom` was marked as a known bug in 4.0.0.
+
+## A list of every session
+
+A large room's sessions are now [listed by fingerprints of 6 bytes](../erased-data-returns.md#a-large-room-after-a-restore). That test passes, and also stores the new session that was its twin. A sum is left only past two million, and in the logs of 4.0.0.

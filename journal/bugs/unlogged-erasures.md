@@ -12,6 +12,6 @@
 
 **Cost.** None.
 
-**What no fix can do.** In 3.0.0, the erasures of two different rooms leave the same entry, so a restore would have to erase both or neither. `TestARestoreRepeatsAnErasureThatGot404InRelease3` is expected to fail, and the manual has the operator repeat those.
+**What no fix can do.** In 3.0.0, the erasures of two different rooms leave the same entry, so a restore would have to erase both or neither. It erases neither, as `TestRelease3LoggedTheSameForEveryErasureThatGot404` shows. That is an accepted limit, and the manual has the operator repeat those.
 
 A room in which an earlier release's restore has mixed an erased meeting with a later one still loses only the earlier one's names, and the log gives its id. Parting the two was not tried again.

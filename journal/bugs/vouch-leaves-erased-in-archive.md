@@ -12,5 +12,11 @@
 
 **Cost.** One read of the log's commit index in each round in which a copy waits for a pack.
 
-**What is left.** A room whose reports only the lost copies had stays in those packs until it expires, as no catalog can say whose lane that was. Its erasure gets 404 if the room is unknown. `TestARoomThatOnlyLostCopiesHadLeavesTheArchive` is expected to fail.
+**What was left.** A room whose reports only the lost copies had stays in those packs until it expires, as no catalog can say whose lane that was. Its erasure gets 404 if the room is unknown. `TestARoomThatOnlyLostCopiesHadLeavesTheArchive` was marked as a known bug in 4.0.0.
 Emptying all of such a pack was not built. Once the new log has passed it, it looks like one of a peer that cuts its blocks differently, and may be that peer's only copy.
+
+## Overwriting what was given up
+
+**Fix.** The reports of lost commits are overwritten as their pack is linked, with no erasure. [Erased data returns](../erased-data-returns.md#the-archive) says how a copy knows them, also once the log has passed the pack. `TestARoomThatOnlyLostCopiesHadLeavesTheArchive` passes, also if the lane's id was given out again, and `TestACopyThatAVouchLeftOutOverwritesNothing` guards the copy that must not judge.
+
+**Cost.** One search of the catalog for each extent of a new pack. A thin backup from before the vouch loses the reports that the vouch gave up.

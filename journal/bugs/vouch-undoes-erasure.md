@@ -20,4 +20,12 @@
 
 **Cost.** Such a node is ready up to 30 s later.
 
-**What is left.** The other processes serve the room between the vouch and the repeat, which needs every shard. In a room of over 1,000, a registration in that time can leave the erased meeting with all but its names. A false vouch that rolls back another shard than the list's is not noticed. And a log on standard output cannot be read back: all that is left is then just what a cluster without the erasure would have left. `TestAnErasureOutlivesBothCopiesWhoseAuditLogsArePipes` shows that, and is expected to fail.
+**What was left.** The other processes serve the room between the vouch and the repeat, which needs every shard. In a room of over 1,000, a registration in that time can leave the erased meeting with all but its names. A false vouch that rolls back another shard than the list's is not noticed. And a log on standard output cannot be read back: all that is left is then just what a cluster without the erasure would have left. `TestAnErasureOutlivesBothCopiesWhoseAuditLogsArePipes` showed that, and was marked as a known bug in 4.0.0.
+
+## Withholding the shards
+
+The remedy above guessed that the vouched node's log would do, and served meanwhile. [Erased data returns](../erased-data-returns.md) has the design that replaced it, and why. A shard that has lost data now shows nothing until the erasures are repeated from records that are sure to be whole, and `erase repeat` takes the logs that the nodes cannot read back.
+
+**Tests.** `TestAnErasureOutlivesBothCopiesWhoseAuditLogsArePipes` and `TestAnOperatorCanSayThatTheLogsAreLostToo`. Their rig now asks for the room every millisecond during the vouches.
+
+**What is left.** Registrations are not held, so a later meeting that begins before the repeat leaves the erased one with all but its names. After a false vouch, in which no node knows of a loss, nothing is withheld, and the node only repeats its own log.

@@ -1,11 +1,15 @@
 package cluster_test
 
 import (
+	"bytes"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/go-json-experiment/json"
 
 	"example.com/freezeframe/internal/apiclient"
 	"example.com/freezeframe/internal/lane/clock"
@@ -18,6 +22,32 @@ import (
 
 func (r *room) register(sessions ...report.Session) error {
 	return r.patiently(func() error { return errorOf(r.Register(r.t.Context(), r.id, sessions)) })
+}
+
+// reload stores a session of an erased room again, as the manual says.
+func (r *room) reload(session report.Session) {
+	r.t.Helper()
+	post := func(reload int64) int64 {
+		body, err := json.Marshal(map[string]any{"sessions": []report.Session{session}, "reload": reload})
+		check(r.t, err)
+		request, err := http.NewRequestWithContext(r.t.Context(), http.MethodPost, r.Nodes[0].URL+apiclient.RoomPath(r.id)+"/sessions", bytes.NewReader(body))
+		check(r.t, err)
+		request.Header.Set("Authorization", "Bearer "+r.BackendKey)
+		response, err := http.DefaultClient.Do(request)
+		check(r.t, err)
+		defer response.Body.Close()
+		var answer struct {
+			ErasedAt int64 `json:"erased_at"`
+		}
+		check(r.t, json.UnmarshalRead(response.Body, &answer))
+		return answer.ErasedAt
+	}
+	eventually(r.t, "a registration names the erasure, and its reload is taken", func() error {
+		if erasedAt := post(0); erasedAt == 0 || post(erasedAt) != 0 {
+			return fmt.Errorf("the first answer has %d", erasedAt)
+		}
+		return nil
+	})
 }
 
 func TestAReusedSessionIDIsRefused(t *testing.T) {
@@ -93,10 +123,9 @@ func (c *cluster) expectUnknown(room string) {
 func TestErasuresAreRepeatedAfterARestore(t *testing.T) {
 	c := start(t, launch.Config{Nodes: 2})
 	ctx, file := t.Context(), filepath.Join(t.TempDir(), "backup.zip")
-	// Only a session that has ended gets its name back when it is loaded again.
 	opened := c.openRoom("reused", 2)
-	check(t, opened.register(report.Session{ID: fmt.Sprint("s-", anna), Participant: person(anna), Role: report.Viewer, JoinedAt: opened.opened, LeftAt: opened.opened + 1000}))
 	check(t, c.patiently(func() error { return c.EraseRoom(ctx, "reused") }))
+	opened.reload(report.Session{ID: fmt.Sprint("s-", anna), Participant: person(anna), Name: "Anna Kowalska", JoinedAt: opened.opened})
 	reused, named, gone := c.openRoom("reused", 2), c.openRoom("named", 2), c.openRoom("gone", 2)
 	check(t, named.register(report.Session{ID: "left", Participant: "u-left", Name: "Lena Before"}))
 	mustRun(t, "backup", file, "--data", c.Dir)

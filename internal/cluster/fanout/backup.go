@@ -74,7 +74,7 @@ func (r *Router) backUp(ctx context.Context, w io.Writer, open func(context.Cont
 	// An erasure is numbered once it has been made, so every cut from here on has those that are in the list now.
 	erasures, err := r.ErasuresAfter(ctx, math.MaxUint64)
 	if err != nil {
-		return outOfReach(err, listShard)
+		return outOfReach(err, ListShard)
 	}
 	began, err := r.trustedNow(ctx)
 	if err != nil {

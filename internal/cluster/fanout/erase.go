@@ -168,7 +168,7 @@ func (e *erasure) concernsAny(ctx context.Context) (bool, error) {
 	if e.buried && c.Repeats == 0 || e.quotedFrom != 0 && (c.Repeats == 0 || e.quotedFrom <= c.Repeats) {
 		return true, nil
 	}
-	found, err := e.open(e.room).Ask(ctx, &scan.Question{People: []string{c.Participant}})
+	found, err := e.openToErase(e.room).Ask(ctx, &scan.Question{People: []string{c.Participant}})
 	return err == nil && slices.ContainsFunc(found.People, func(m scan.Member) bool {
 		// A repeat has just taken the name of a session that was registered ahead.
 		return c.Repeats == 0 || m.From <= c.Repeats || m.Name == ""

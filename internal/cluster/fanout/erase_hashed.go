@@ -3,11 +3,11 @@ package fanout
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/cluster/shard/eraser"
+	"example.com/freezeframe/internal/cluster/shard/tombstone"
 )
 
 const (
@@ -71,11 +71,11 @@ func (r *Router) BuryAgain(ctx context.Context, sessions []command.ErasedSession
 	return forEachShard(r.cluster.Shards(), func(shard uint32) error { return r.buryHomeless(ctx, shard, sessions, at) })
 }
 
-// buriedAtOnce keeps a command under 1 MB.
-const buriedAtOnce = 10_000
+// buriedAtOnce, in bytes, keeps a command under 1 MB.
+const buriedAtOnce = 440_000
 
 func (r *Router) buryHomeless(ctx context.Context, shard uint32, sessions []command.ErasedSession, at int64) error {
-	for some := range slices.Chunk(sessions, buriedAtOnce) {
+	for some := range tombstone.InParts(sessions, buriedAtOnce) {
 		if err := done(r.propose(ctx, shard, command.KindErasePerson, &command.ErasePerson{Sessions: some, At: at})); err != nil {
 			return err
 		}

@@ -3,11 +3,12 @@ package fanout
 import (
 	"context"
 	"log/slog"
-	"slices"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/cluster/shard/tombstone"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/report"
 )
 
 // EraseUndoneRoom is EraseAgain for a room in the backup of a cluster that a release before 4.0.0 had restored, and that
@@ -24,7 +25,7 @@ func (r *Router) EraseUndoneRoom(ctx context.Context, room string, at int64, era
 	if unusedSince || standing.Room.Lanes == 0 || standing.Erasing || max(standing.ErasedAt, standing.Created) >= at {
 		return r.EraseAgain(ctx, room, "", at)
 	}
-	found, err := r.open(room).Ask(ctx, &scan.Question{Everyone: true})
+	found, err := r.openToErase(room).Ask(ctx, &scan.Question{Everyone: true})
 	if err != nil {
 		return err
 	}
@@ -32,9 +33,10 @@ func (r *Router) EraseUndoneRoom(ctx context.Context, room string, at int64, era
 	for _, s := range erased {
 		latestJoin = max(latestJoin, s.JoinedAt)
 	}
+	listed := tombstone.FingerprintsOf(erased).Index(room)
 	for _, m := range found.People {
-		wasAhead := func(s command.ErasedSession) bool { return s.JoinedAt == m.From }
-		wentOn = wentOn || m.From > at && !slices.ContainsFunc(erased, wasAhead)
+		wasAhead := m.From == latestJoin || listed(&report.Session{ID: m.Session, Participant: m.Participant, JoinedAt: m.From})
+		wentOn = wentOn || m.From > at && !wasAhead
 		// A crowd has only its latest joined_at. The erasure of a name spares a later meeting's sessions by itself.
 		if m.Name != "" && m.From <= latestJoin {
 			earlier[m.Participant] = true

@@ -9,19 +9,19 @@ import (
 
 const (
 	erasuresMethod = "erasures.v1"
-	// listShard keeps the numbered list of erasures. Every cluster has it, and so has every backup.
-	listShard = 0
+	// ListShard keeps the numbered list of erasures. Every cluster has it, and so has every backup.
+	ListShard = 0
 )
 
 // ListErasures numbers some erasures, and returns the number of the last.
 func (r *Router) ListErasures(ctx context.Context, c *command.ListErasures) (uint64, error) {
-	result, err := r.propose(ctx, listShard, command.KindListErasures, c)
+	result, err := r.propose(ctx, ListShard, command.KindListErasures, c)
 	return result.Listed, err
 }
 
 // ErasuresAfter reads the list as it is once all that was acknowledged before the call is in it.
 func (r *Router) ErasuresAfter(ctx context.Context, number uint64) (erasurelist.Page, error) {
-	return readShard[erasurelist.Page](ctx, r, listShard, erasuresMethod, number)
+	return readShard[erasurelist.Page](ctx, r, ListShard, erasuresMethod, number)
 }
 
 func (replicas Replicas) erasuresAfter(ctx context.Context, request *shardRequest[uint64]) (erasurelist.Page, error) {

@@ -37,7 +37,7 @@ func (r *Router) Register(ctx context.Context, room string, sessions []report.Se
 	if why := conflictWithin(sessions); why != nil {
 		return nil, why
 	}
-	if mayShare(sessions, r.now().UnixMilli()) {
+	if reloadOf(ctx) == 0 && mayShare(sessions, r.now().UnixMilli()) {
 		return r.registerInTurn(ctx, room, sessions)
 	}
 	return r.registerAlone(ctx, room, sessions)
@@ -61,6 +61,7 @@ func (r *Router) registerAlone(ctx context.Context, room string, sessions []repo
 
 func (r *Router) registerAt(ctx context.Context, room string, sessions []report.Session, now int64) ([]command.Address, error) {
 	assign := new(r.newAssign(room, sessions, now))
+	assign.Reload = reloadOf(ctx)
 	assigned, err := r.assign(ctx, assign)
 	for err == nil && assigned.ErasedAt != 0 {
 		// If the caller still waits, the registration counts as made after the erasure, whatever the clocks say.
@@ -70,6 +71,7 @@ func (r *Router) registerAt(ctx context.Context, room string, sessions []report.
 	if err != nil {
 		return nil, err
 	}
+	noteErasureTime(ctx, assigned.VoidedAt)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	addresses := make([]command.Address, len(sessions))

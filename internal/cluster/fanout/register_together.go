@@ -174,7 +174,7 @@ func (s seat) placed(ctx context.Context, at command.Address, err error) {
 	switch j := s.request; {
 	case apierr.Is(err, apierr.Unavailable) && ctx.Err() == nil, apierr.Is(err, apierr.Overloaded):
 		j.end(err)
-	case err != nil:
+	case err != nil, at.Lane == 0: // which is the place of an erased room's session
 		j.end(errAlone)
 	default:
 		j.addresses[s.index] = at

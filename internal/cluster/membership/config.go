@@ -4,6 +4,7 @@
 package membership
 
 import (
+	"context"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -42,7 +43,8 @@ type Config struct {
 	// BeforeRestore is called before the node is given its shards of a backup, and may refuse them.
 	BeforeRestore func(Needs) error
 	// BeforeVouch, if set, is called before a vouch that could give up commands, and may refuse it.
-	BeforeVouch func(lostData bool) error
+	// It is given the groups of which the node is known to have lost some.
+	BeforeVouch func(ctx context.Context, lossy []uint32) error
 	// Zone names the node's failure domain. A shard's copies spread over zones.
 	Zone string
 	// DeadAfter is how long a node may be silent before its copies are rebuilt elsewhere.

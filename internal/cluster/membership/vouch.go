@@ -23,7 +23,7 @@ func (h *Host) vouch(ctx context.Context, request *dispatch.Vouch) (waiting []ui
 			return nil, err
 		}
 	}
-	if err := h.beforeVouch(); err != nil {
+	if err := h.beforeVouch(ctx, request.AcceptLoss); err != nil {
 		return nil, apierr.New(apierr.Unavailable, "node %s cannot note the vouch on its disk: %v", h.addr, err)
 	}
 	groups := h.node.Groups()
@@ -67,16 +67,21 @@ func (h *Host) vouch(ctx context.Context, request *dispatch.Vouch) (waiting []ui
 		h.addr, listGroups(refused))
 }
 
-func (h *Host) beforeVouch() error {
-	var forgets, lostData bool
-	for _, g := range h.node.Groups() {
+func (h *Host) beforeVouch(ctx context.Context, acceptLoss bool) error {
+	var forgets bool
+	var lossy []uint32
+	for number, g := range h.node.Groups() {
 		may, lost := g.MayForget()
-		forgets, lostData = forgets || may, lostData || lost
+		forgets = forgets || may
+		// While an absent node may hold what was lost, only --accept-loss gives it up.
+		if lost && (acceptLoss || !g.Wait().Lossy) {
+			lossy = append(lossy, number)
+		}
 	}
 	if !forgets || h.config.BeforeVouch == nil {
 		return nil
 	}
-	return h.config.BeforeVouch(lostData)
+	return h.config.BeforeVouch(ctx, lossy)
 }
 
 // absentHolders returns the addresses of the nodes that a vouch must name as stopped.

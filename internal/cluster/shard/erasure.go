@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/cluster/shard/eraser"
 	"example.com/freezeframe/internal/cluster/shard/erasurelist"
@@ -20,6 +21,8 @@ import (
 const (
 	// sessionTombstonesFrom is the cluster version from which an erasure voids each session on its own, and is no use of a lane.
 	sessionTombstonesFrom = 6
+	// reloadsFrom is the one from which only a registration that asks for it stores an erased room's sessions, and fingerprints are listed.
+	reloadsFrom = placement.VersionOfRelease5
 	// tombstoneBytes is about what a session's tombstone takes in memory until it is sealed.
 	tombstoneBytes = 120
 )
@@ -45,6 +48,7 @@ func (s *Shard) sweepAfterErasure(c *command.Sweep) (command.Result, error) {
 func (s *Shard) eraser() eraser.Eraser {
 	e := eraser.Eraser{Tombstones: s.tombstones(), Notes: s.notes(), Frozen: s.frozen(), BeforeRelease3: s.replaysBefore(boundsFrom), PurgeSoon: s.purgeSoon}
 	e.Tombstones.NoLanes, e.Tombstones.ByTimeAlone = e.BeforeRelease3, s.replaysBefore(sessionTombstonesFrom)
+	e.Tombstones.LoadsUnasked = s.replaysBefore(reloadsFrom)
 	e.Buried = func(sessions int) { s.addUnsealed(sessions * tombstoneBytes) }
 	e.LaneByID = func(id uint64) (*eraser.Lane, error) {
 		h, err := s.byID(id)

@@ -36,8 +36,6 @@ type sentSession struct {
 	acknowledged, kept bool
 	// ahead says that it was registered before its joined_at, and lost that a restore has forgotten it before any erasure met it.
 	ahead, lost bool
-	// closed says that the backend has given it a left_at.
-	closed bool
 	// gone and nameless say that its room, or its name, has been erased since.
 	gone, nameless bool
 	// met says that the cluster had it at such an erasure.
@@ -113,8 +111,10 @@ func (m *erasureModel) failToJoin() {
 	s := m.newSession(oneOf(m.rng, erasureRooms...), oneOf(m.rng, erasurePeople...))
 	c := m.registration(s.room, s.Session)
 	if m.rng.IntN(2) == 0 {
-		m.tell("held up before the home")
-		m.delayed = append(m.delayed, func() { m.assign(c, false)() })
+		// A proxy that has kept its connection open seems to wait. Then only the session's joined_at shows its age.
+		byProxy := s.JoinedAt != 0 && !s.ahead && m.rng.IntN(2) == 0
+		m.tell("held up before the home", byProxy)
+		m.delayed = append(m.delayed, func() { m.assign(c, byProxy)() })
 	} else {
 		m.tell("held up after the home")
 		m.delayed = append(m.delayed, m.assign(c, false))
@@ -137,6 +137,7 @@ func (m *erasureModel) sendAgain() {
 	room := oneOf(m.rng, erasureRooms...)
 	var sessions []report.Session
 	var renewed []*sentSession
+	reloads := m.rng.IntN(3) == 0
 	for _, s := range m.sessions {
 		if s.room != room || !s.acknowledged || m.rng.IntN(4) > 0 {
 			continue
@@ -147,11 +148,10 @@ func (m *erasureModel) sendAgain() {
 		if s.lost && again.JoinedAt == 0 && again.LeftAt == 0 {
 			continue // nothing that the restored cluster has can tell this from a new session
 		}
-		s.closed = s.closed || again.LeftAt != 0
-		if again.LeftAt == 0 {
+		if reloads {
 			renewed = append(renewed, s)
 		}
-		if s.gone && again.LeftAt == 0 {
+		if s.gone && reloads {
 			s.JoinedAt = again.JoinedAt // or the next repeat would be in conflict with this one
 		}
 		sessions = append(sessions, again)
@@ -159,7 +159,12 @@ func (m *erasureModel) sendAgain() {
 	if len(sessions) == 0 {
 		return
 	}
-	m.assign(m.registration(room, sessions...), true)()
+	c := m.registration(room, sessions...)
+	if reloads {
+		c.Reload = m.home(room).try(command.KindAssign, &c).VoidedAt
+		m.tell("reload", c.Reload)
+	}
+	m.assign(c, true)()
 	for _, s := range renewed {
 		s.gone = false // the backend has loaded it again
 	}
@@ -203,7 +208,6 @@ func (m *erasureModel) eraseOf(room, participant string) {
 		switch {
 		case cmp.Or(e.room, s.room) != s.room:
 		case e.participant == "":
-			s.nameless = s.nameless || s.kept && !s.closed
 			s.gone, s.kept, s.met = true, false, s.met || s.kept
 		case e.participant == s.Participant:
 			s.nameless, s.met = true, s.met || s.kept

@@ -63,6 +63,9 @@ func (s *Shard) ErasedSessions(ctx context.Context, q *eraser.StandingQuestion) 
 		}
 		return err
 	})
+	if q.Room != "" && tombstone.AreFingerprints(met) && s.Settings().ClusterVersion < reloadsFrom {
+		met = tombstone.Crowd(met)
+	}
 	return met, err
 }
 

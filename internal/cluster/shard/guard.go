@@ -20,8 +20,8 @@ type intent struct {
 	basis *command.Basis
 	// now is the proposer's time.
 	now int64
-	// notBefore is as in command.Assign.
-	notBefore int64
+	// notBefore and reload are as in command.Assign.
+	notBefore, reload int64
 	// registers says that the command makes its lane if need be, and adds the sessions, from which guard takes what is erased.
 	registers bool
 	sessions  []report.Session
@@ -100,7 +100,7 @@ func (s *Shard) guardSessions(in *intent, h *held) (result command.Result, stop 
 	case len(found.Erased) > 0:
 		err = e.Bury(found.Erased, e.Tombstones.Now)
 	}
-	result.Nameless = found.Nameless
+	result.Nameless, result.VoidedAt = found.Nameless, found.RoomErasedAt
 	if len(found.Void) == 0 {
 		return result, found.Gone, err
 	}
@@ -112,7 +112,7 @@ func (s *Shard) guardSessions(in *intent, h *held) (result command.Result, stop 
 }
 
 func (s *Shard) registration(in *intent, h *held) *tombstone.Registration {
-	r := &tombstone.Registration{Place: *eraser.PlaceOf(in.lane, nil), Sessions: in.sessions, Proposed: cmp.Or(in.notBefore, in.now)}
+	r := &tombstone.Registration{Place: *eraser.PlaceOf(in.lane, nil), Sessions: in.sessions, Proposed: cmp.Or(in.notBefore, in.now), Reload: in.reload}
 	if h != nil {
 		r.Older = h.head.ErasedNames
 		r.Lane = &tombstone.Living{Since: h.head.LastExpiry, Erasing: h.head.Erasing}

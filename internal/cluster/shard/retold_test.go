@@ -13,6 +13,7 @@ import (
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/watermark"
+	"example.com/freezeframe/report"
 )
 
 func sendersFault(at, end int64) command.Judged {
@@ -45,7 +46,7 @@ func TestARoomTakesNoJudgementFromBeforeItsIDWasErased(t *testing.T) {
 	v.do(command.Encode(command.KindErase, &command.Erase{Lane: command.LaneName{Room: "a"}}))
 	v.now += 1000
 	v.do(command.Encode(command.KindTick, &watermark.Tick{Now: v.now, Lateness: 20_000, Retention: 3_600_000}))
-	v.join("a", "next")
+	v.do(command.Encode(command.KindAssign, &command.Assign{Room: "a", Sessions: []report.Session{{ID: "next", Participant: "next", JoinedAt: start}}, Now: v.now, LaneSize: 100, Reload: before + 1}))
 
 	stale := sendersFault(before, start+9000)
 	stale.Closed = true

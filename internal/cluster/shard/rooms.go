@@ -30,7 +30,7 @@ func (s *Shard) assignEach(all *command.Assigns) (result command.Result, err err
 
 func (s *Shard) assign(c *command.Assign) (command.Result, error) {
 	name, now := command.LaneName{Room: c.Room}, max(c.Now, s.counters.Timekeeper.LogTime.Now)
-	in := &intent{lane: name, now: c.Now, notBefore: c.NotBefore, registers: true, sessions: c.Sessions}
+	in := &intent{lane: name, now: c.Now, notBefore: c.NotBefore, reload: c.Reload, registers: true, sessions: c.Sessions}
 	home, result, stop, err := s.guard(in)
 	c.Sessions = in.sessions
 	switch {

@@ -103,7 +103,9 @@ func (e *Erasure) listed() command.ListedErasure {
 type Eraser struct {
 	Rooms Rooms
 	List  *List
-	Now   func() time.Time
+	// Vouches is nil in an edge.
+	Vouches *Vouches
+	Now     func() time.Time
 }
 
 // Erase succeeds once a restore can no longer undo the erasure.

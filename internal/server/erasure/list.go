@@ -66,8 +66,10 @@ func (l *List) secure(ctx context.Context, erasures []Erasure) (uint64, error) {
 	detached := context.WithoutCancel(ctx)
 	ctx, cancel := context.WithTimeout(detached, logWithin)
 	defer cancel()
-	if err := l.add(ctx, erasures); err != nil {
-		return 0, fmt.Errorf("it has no number yet: %w", err)
+	for some := range slices.Chunk(erasures, listedAtOnce) {
+		if err := l.add(ctx, some); err != nil {
+			return 0, fmt.Errorf("it has no number yet: %w", err)
+		}
 	}
 	// The members are the list's, since this process's map may be behind.
 	head, err := l.Numbers.ErasuresAfter(ctx, math.MaxUint64)

@@ -116,6 +116,9 @@ func (b *Logbook) catchUp(ctx context.Context, news []Erasure) error {
 	known := membersOf(m)
 	// Those that were logged before their news came lack their ids.
 	lines := slices.DeleteFunc(slices.Clone(news), func(e Erasure) bool { return e.Number > p.logged || !e.HasIDs() })
+	for i := range lines {
+		lines[i].Sessions = nil
+	}
 	for {
 		page, err := b.list.Numbers.ErasuresAfter(ctx, p.logged)
 		if err != nil {

@@ -81,7 +81,7 @@ func ReadLogs(logs []string, from *backup.Manifest) (*Owed, error) {
 	owed.Doubt = line.checkUnforked(numbered, from)
 	slices.SortStableFunc(numbered, func(a, b audit.Entry) int { return cmp.Compare(a.Erasure, b.Erasure) })
 	owed.Erasures = distinct(slices.Concat(numbered, unnumberedSince(since, requests)))
-	abridge(owed.Erasures, owedSessions)
+	abridge(owed.Erasures, owedBytes)
 	if old {
 		owed.UndoneBefore = from.Taken.UnixMilli()
 	}
@@ -118,16 +118,8 @@ func checkWhole(marks, numbered []audit.Entry, from *backup.Manifest) error {
 	if len(marks)+len(numbered) == 0 {
 		return errors.New("none of these is the audit log of a node of the backup's cluster, or of one that has replaced it since")
 	}
-	if len(marks) == 0 {
-		return errors.New("these logs are too few: no node has finished logging the erasures in them")
-	}
-	nodes := latestNodes(marks)
-	lacking := slices.DeleteFunc(slices.Clone(nodes), func(node string) bool {
-		return slices.ContainsFunc(marks, func(mark audit.Entry) bool { return mark.Who == node })
-	})
-	if have := len(nodes) - len(lacking); have < majorityOf(nodes) {
-		return fmt.Errorf("these logs are too few: they are of %d of the cluster's %d nodes, and only those of a majority are sure to hold every erasure. Add %d more of %s",
-			have, len(nodes), majorityOf(nodes)-have, strings.Join(lacking, ", "))
+	if err := checkMajority(marks); err != nil {
+		return err
 	}
 	logged, highest, after := map[uint64]bool{}, uint64(0), from.Erasures
 	for _, e := range numbered {
@@ -144,6 +136,22 @@ func checkWhole(marks, numbered []audit.Entry, from *backup.Manifest) error {
 			return fmt.Errorf("these logs have a gap: the backup lacks the erasures from number %d to %d, and none of the logs has number %d. Add the other nodes' logs, or older files of these",
 				after+1, highest, number)
 		}
+	}
+	return nil
+}
+
+// checkMajority fails unless one cluster's marks are those of a majority of its nodes.
+func checkMajority(marks []audit.Entry) error {
+	if len(marks) == 0 {
+		return errors.New("these logs are too few: no node has finished logging the erasures in them")
+	}
+	nodes := latestNodes(marks)
+	lacking := slices.DeleteFunc(slices.Clone(nodes), func(node string) bool {
+		return slices.ContainsFunc(marks, func(mark audit.Entry) bool { return mark.Who == node })
+	})
+	if have := len(nodes) - len(lacking); have < majorityOf(nodes) {
+		return fmt.Errorf("these logs are too few: they are of %d of the cluster's %d nodes, and only those of a majority are sure to hold every erasure. Add %d more of %s",
+			have, len(nodes), majorityOf(nodes)-have, strings.Join(lacking, ", "))
 	}
 	return nil
 }

@@ -10,20 +10,19 @@ import (
 	"example.com/freezeframe/internal/server/audit"
 )
 
-// A vouch can leave a shard with a copy that has missed erasures. If that shard has the list, the list has lost them too,
-// and only the audit logs show them. The vouched node was one of the majority that made them, so its own log will do.
+// If the shard that a vouch leaves behind has the list, only the audit logs show the erasures that it has missed.
 // If it is another shard, the list still has them, and nothing says which they are.
 
 // missedFor bounds how far behind such another shard's copy is. A cluster in which the shards are on different nodes has
 // one to spare, and so replaces an absent copy long before.
 const missedFor = 24 * time.Hour
 
-// Redo makes the erasures again that a vouch may have undone: those that a node's audit logs have and the list lacks, and
+// Redo makes the erasures again that a vouch may have undone: those that some audit logs have and the list lacks, and
 // all recent ones if the node is known to have lost data. The cluster serves meanwhile, so a later meeting is spared.
-func (e *Eraser) Redo(ctx context.Context, logs []string, lostData bool) error {
+func (e *Eraser) Redo(ctx context.Context, logs *Statements, lostData bool) error {
 	m, _ := e.List.Map()
-	// The logs are read first, so that the list cannot merely be behind them.
-	logged := loggedBy(m.Cluster, logs)
+	// The logs have been read first, so the list cannot merely be behind them.
+	logged := ofCluster(logs.Erased, m.Cluster)
 	listed, err := e.List.all(ctx)
 	if err != nil {
 		return err
@@ -44,18 +43,6 @@ func (e *Eraser) Redo(ctx context.Context, logs []string, lostData bool) error {
 		slog.Warn("repeated the erasures that were lost in a vouch", "erasures", len(lost))
 	}
 	return e.relist(ctx, lost)
-}
-
-// loggedBy takes what it can from damaged logs, as nobody is there to mend them.
-func loggedBy(cluster uint64, logs []string) (erased []audit.Entry) {
-	for _, path := range logs {
-		entries, err := readLog(path, false)
-		if err != nil {
-			slog.Warn("cannot read all the erasures in the audit log", "error", err)
-		}
-		erased = append(erased, slices.DeleteFunc(entries, func(e audit.Entry) bool { return e.Action != erasedAction || e.Cluster != cluster })...)
-	}
-	return erased
 }
 
 // all returns the list as a node would log it.

@@ -11,8 +11,8 @@ import (
 	"example.com/freezeframe/internal/lib/cborenc"
 )
 
-// sessionsInLine keeps an entry under 8 kB, which no collector of logs cuts.
-const sessionsInLine = 100
+// bytesInLine is a hundred sessions. It keeps an entry under 8 kB, which no collector of logs cuts.
+const bytesInLine = 4400
 
 // sessions gathers those that an erasure has met in several rooms at once.
 type sessions struct {
@@ -28,27 +28,34 @@ func (s *sessions) addFrom(ctx context.Context, rooms Rooms, room, participant s
 	return err
 }
 
-// owedSessions keeps what a restore is given well under its limit of 16 MiB, at some 25 bytes each.
-const owedSessions = 250_000
+// owedBytes keeps what a restore is given under its limit of 16 MiB. It is some 280,000 sessions, or two million fingerprints.
+const owedBytes = 12_500_000
 
-// abridge lets a crowd stand for the sessions of the largest erased rooms, until no more than a number are left.
+// abridge lets fingerprints stand for the sessions of the largest erased rooms, and then crowds, until no more than so many bytes are left.
 func abridge(erasures []Erasure, most int) {
 	var rooms []*Erasure
-	count := 0
+	size := 0
 	for i := range erasures {
 		e := &erasures[i]
-		count += len(e.Sessions)
+		size += tombstone.Bytes(e.Sessions...)
 		if len(e.Sessions) > 1 && e.Hashes.Participant == (eraser.Hash{}) {
 			rooms = append(rooms, e)
 		}
 	}
-	slices.SortStableFunc(rooms, func(a, b *Erasure) int { return len(b.Sessions) - len(a.Sessions) })
-	for _, e := range rooms {
-		if count > most {
-			count -= len(e.Sessions) - 1
-			e.Sessions = tombstone.Crowd(e.Sessions)
+	slices.SortStableFunc(rooms, func(a, b *Erasure) int { return tombstone.Bytes(b.Sessions...) - tombstone.Bytes(a.Sessions...) })
+	for _, shorten := range []func([]command.ErasedSession) []command.ErasedSession{fingerprints, tombstone.Crowd} {
+		for _, e := range rooms {
+			if size > most {
+				shorter := shorten(e.Sessions)
+				size += tombstone.Bytes(shorter...) - tombstone.Bytes(e.Sessions...)
+				e.Sessions = shorter
+			}
 		}
 	}
+}
+
+func fingerprints(sessions []command.ErasedSession) []command.ErasedSession {
+	return tombstone.FingerprintsOf(sessions).Entries()
 }
 
 // inPieces lists an erasure with many sessions several times, each with some of them. A restore joins those again.
@@ -57,7 +64,7 @@ func inPieces(erasures []Erasure) (pieces []Erasure) {
 		if len(e.Sessions) == 0 {
 			pieces = append(pieces, e)
 		}
-		for e.Sessions = range slices.Chunk(e.Sessions, sessionsInLine) {
+		for e.Sessions = range tombstone.InParts(e.Sessions, bytesInLine) {
 			pieces = append(pieces, e)
 		}
 	}

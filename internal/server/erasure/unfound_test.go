@@ -5,8 +5,6 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
-
-	"example.com/freezeframe/internal/lib/knownbug"
 )
 
 // repeatedFor returns the ids that a restore erases for an earlier release's entry.
@@ -40,12 +38,12 @@ func TestARestoreRepeatsAnErasureThatGot404UpToRelease2(t *testing.T) {
 	}
 }
 
-// That release wrote this same entry for every room. See journal/bugs/unlogged-erasures.md.
-func TestARestoreRepeatsAnErasureThatGot404InRelease3(t *testing.T) {
-	if knownbug.Expect(t, "is not repeated") {
-		return
-	}
-	if repeatedFor(t, `"action":"erase_room","outcome":"unknown_room"`) != "7731/" {
-		t.Error("the erasure is not repeated")
+// That release wrote one entry whichever room was meant, so a restore could only erase both or neither. See journal/bugs/unlogged-erasures.md.
+func TestRelease3LoggedTheSameForEveryErasureThatGot404(t *testing.T) {
+	const entry = `"action":"erase_room","outcome":"unknown_room"`
+	for meant, other := range map[string]string{"7731": "7732", "7732": "7731"} {
+		if got := repeatedFor(t, entry); got != "" {
+			t.Errorf("if room %s was meant and room %s must stay, a restore erases %q", meant, other, got)
+		}
 	}
 }

@@ -50,7 +50,7 @@ func TestATicketThatIsAskedBackLeavesNoNameInTheAuditLog(t *testing.T) {
 }
 
 // shardDown fails every erasure, as a sweep does that cannot reach one shard.
-type shardDown struct{}
+type shardDown struct{ Eraser }
 
 func (shardDown) Erase(context.Context, erasure.Request) (erasure.Erasure, error) {
 	return erasure.Erasure{}, apierr.New(apierr.Unavailable, "a shard is out of reach")

@@ -8,6 +8,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"example.com/freezeframe/internal/cluster/fanout"
 	"example.com/freezeframe/internal/lane/watermark"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/query"
@@ -65,6 +66,7 @@ func (s *Server) register(w http.ResponseWriter, c *call) error {
 	}
 	var body struct {
 		Sessions sessionList `json:"sessions"`
+		Reload   int64       `json:"reload"`
 	}
 	body.Sessions.places = s.GeoIP
 	came, release := s.Now().UnixMilli(), func() {}
@@ -81,12 +83,16 @@ func (s *Server) register(w http.ResponseWriter, c *call) error {
 		return apierr.New(apierr.Invalid, "sessions is required")
 	}
 	answer := func() error {
-		grants, err := s.grants(c.Context(), room, sessions)
+		ctx, erased := fanout.WithErasureTime(fanout.WithReload(c.Context(), body.Reload))
+		grants, err := s.grants(ctx, room, sessions)
 		if err != nil {
 			return err
 		}
 		s.registered.add(room, sessions, came)
-		return writeJSON(w, map[string][]grant{"sessions": grants})
+		return writeJSON(w, struct {
+			Sessions []grant `json:"sessions"`
+			ErasedAt int64   `json:"erased_at,omitzero"`
+		}{grants, erased.At()})
 	}
 	return s.awaited(room, s.registered.joinsOf(room, sessions, came), func() error {
 		return s.gates.registrations.pass(c.Context(), room, func() error { return s.indexing.pass(sessions, memoryShare(), answer) })

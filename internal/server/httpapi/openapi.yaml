@@ -143,6 +143,7 @@ paths:
               required: [sessions]
               properties:
                 sessions: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Session"}}
+                reload: {type: integer, description: "To load an erased room again, the `erased_at` of an earlier answer."}
       responses:
         "200":
           description: A token for each session, in the request's order.
@@ -155,6 +156,7 @@ paths:
                   sessions:
                     type: array
                     items: {type: object, required: [session, token], properties: {session: {type: string}, token: {type: string}}}
+                  erased_at: {type: integer, description: "Set if the room was erased at this time, and some of the sessions are from before it. Those are not stored, and their tokens are refused."}
         default: {$ref: "#/components/responses/Error"}
   /v1/reports:
     post:
@@ -972,6 +974,30 @@ paths:
       security: [{operatorKey: []}]
       parameters:
         - {name: participant, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/erasures/repeat:
+    post:
+      tags: [operations]
+      operationId: repeat_erasures
+      summary: Repeat the erasures that a vouch may have undone
+      description: This is what `freezeframe erase repeat` sends. It gets 409 unless the logs are those of a majority of the nodes, and reach back to before the vouch.
+      security: [{operatorKey: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                logs:
+                  type: object
+                  description: Entries of the nodes' audit logs.
+                  properties:
+                    erased: {type: array, description: Those with the action `erased`., items: {type: object}}
+                    marks: {type: array, description: Those with the action `erasures_logged`., items: {type: object}}
+                no_erasures: {type: boolean, description: 'In place of `logs`, says that they are lost. Whatever the vouch has brought back is then served.'}
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}

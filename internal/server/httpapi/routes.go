@@ -75,6 +75,7 @@ func (s *Server) endpoints() []endpoint {
 		{method: remove, path: room, name: "erase_room", who: operators, handle: s.eraseRoom, audited: true},
 		{method: remove, path: room + "/participants/{participant}/name", name: "erase_name", who: operators, handle: s.eraseName, audited: true},
 		{method: remove, path: "/v1/people/{participant}/name", name: "erase_person", who: operators, handle: s.erasePerson, audited: true},
+		{method: post, path: "/v1/erasures/repeat", name: "repeat_erasures", who: operators, handle: s.repeatErasures, audited: true},
 		{method: post, path: "/v1/settings", name: "change_settings", who: operators, handle: s.changeSettings, audited: true},
 		{method: post, path: "/v1/nodes/{node}/{action}", name: "change_node", who: operators, handle: s.changeNode, audited: true},
 		{method: get, path: "/debug/pprof/{profile}", name: "profile", who: operators, handle: profile, audited: true},

@@ -38,12 +38,12 @@ func TestAnErasedNameOutlastsTheErasureOfItsRoom(t *testing.T) {
 				} else {
 					check(t, router.EraseRoom(c.ctx, room))
 					if len(one.erasures) > 2 { // so that the next erasure has a room to remove
-						must(router.Register(c.ctx, room, sessions[:1]))
+						c.load(room, sessions[0])
 						must(router.Register(c.ctx, room, []report.Session{ended}))
 					}
 				}
 			}
-			must(router.Register(c.ctx, room, append(sessions, report.Session{ID: "rejoined", Participant: "u-1", Name: "Anna Anew"})))
+			c.load(room, append(sessions, report.Session{ID: "rejoined", Participant: "u-1", Name: "Anna Anew"})...)
 			lines := must(c.export(room))
 			if all := strings.Join(lines, ""); len(lines) != 3 || strings.Contains(all, "Kowalska") || !strings.Contains(all, "Okri") || !strings.Contains(all, "Anew") {
 				t.Errorf("with lanes of %d and %+v, the room has:\n%s", laneSize, one, all)

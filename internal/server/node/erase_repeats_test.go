@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/freezeframe/internal/cluster/fanout"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/server/erasure"
 	"example.com/freezeframe/internal/server/node"
@@ -207,7 +208,26 @@ func TestARestoreKnowsTheSessionsOfAnErasedRoomThatItsBackupLacks(t *testing.T) 
 	}
 }
 
-func TestARenewalBringsBackNoNameOfAnErasedRoom(t *testing.T) {
+// sendAs registers with a reload, which may be 0, and returns the time of the erasure that has kept a session out.
+func (c *cluster) sendAs(reload int64, room string, sessions ...report.Session) int64 {
+	c.t.Helper()
+	ctx, erased := fanout.WithErasureTime(fanout.WithReload(c.ctx, reload))
+	check(c.t, c.asTold(func() error {
+		_, err := c.nodes[0].Router.Register(ctx, room, sessions)
+		return err
+	}))
+	return erased.At()
+}
+
+// load registers sessions, also if they are an erased room's.
+func (c *cluster) load(room string, sessions ...report.Session) {
+	c.t.Helper()
+	if erasedAt := c.sendAs(0, room, sessions...); erasedAt != 0 {
+		c.sendAs(erasedAt, room, sessions...)
+	}
+}
+
+func TestOnlyAReloadThatNamesTheErasureBringsBackASessionOfAnErasedRoom(t *testing.T) {
 	withEachLayout(t, func(t *testing.T, c *cluster) {
 		for room, joinedAt := range map[string]int64{"undated": 0, "dated": time.Now().Add(-time.Minute).UnixMilli(), "ahead": time.Now().Add(time.Hour).UnixMilli()} {
 			anna, ended := annaIn("a"), firstToJoin
@@ -215,10 +235,21 @@ func TestARenewalBringsBackNoNameOfAnErasedRoom(t *testing.T) {
 			c.send(room, ended, anna)
 			check(t, c.eraseAsOperator(room, ""))
 			ended.LeftAt = 0
-			c.send(room, ended, anna, report.Session{ID: "rejoined", Participant: anna.Participant, Name: "Anna Anew"})
-			// A session that had ended needs no token, so it is being loaded again.
-			if text := c.text(room); strings.Contains(text, "Kowalska") || !strings.Contains(text, ended.Name) || !strings.Contains(text, "Anew") {
-				t.Errorf("the room %s has %s", room, text)
+			erasedAt := c.sendAs(0, room, ended, anna, report.Session{ID: "rejoined", Participant: anna.Participant, Name: "Anna Anew"})
+			if text := c.text(room); strings.Count(text, `"participant"`) != 1 || !strings.Contains(text, "Anew") {
+				t.Errorf("after a renewal, the room %s has %s", room, text)
+			}
+			if refused, text := c.sendAs(erasedAt, room, ended, anna), c.text(room); refused != 0 || !strings.Contains(text, anna.Name) || !strings.Contains(text, ended.Name) {
+				t.Errorf("after a reload, the room %s has %s", room, text)
+			}
+			if c.sendAs(0, room, ended, anna) != 0 {
+				t.Errorf("a renewal in the room %s is void after its reload", room)
+			}
+
+			// The reload comes once more, as a proxy has held it up.
+			check(t, c.eraseAsOperator(room, ""))
+			if later, text := c.sendAs(erasedAt, room, ended, anna), c.text(room); later <= erasedAt || text != "" {
+				t.Errorf("after a second erasure, the room %s has %s", room, text)
 			}
 		}
 	})

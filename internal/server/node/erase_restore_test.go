@@ -181,7 +181,7 @@ func TestARepeatSparesARoomThatWasMadeJustAfterAnErasureThatFoundNothing(t *test
 			time.Sleep(5 * time.Millisecond)
 		}
 		made := c.eraseAndLog(room, "")
-		must(router.Register(c.ctx, room, past))
+		c.load(room, past...)
 		c.repeat(made)
 		made.Room = room
 		c.repeat(made)

@@ -2,12 +2,17 @@ package node
 
 import (
 	"context"
+	"slices"
 
+	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/rpc"
 	"example.com/freezeframe/internal/server/erasure"
 )
 
-const methodLogErasures = "log-erasures.v1"
+const (
+	methodLogErasures = "log-erasures.v1"
+	methodHearVouch   = "hear-vouch.v1"
+)
 
 // newEraser needs the process's Router and Route.
 func (n *Node) newEraser(config *Config) *erasure.Eraser {
@@ -15,7 +20,7 @@ func (n *Node) newEraser(config *Config) *erasure.Eraser {
 		_, err := rpc.Ask[struct{}](ctx, n.Peers, node, methodLogErasures, news)
 		return err
 	}
-	return &erasure.Eraser{Rooms: n.Router, List: &erasure.List{Numbers: n.Router, Map: n.Route.Map, Tell: tell}, Now: config.Now}
+	return &erasure.Eraser{Rooms: n.Router, List: &erasure.List{Numbers: n.Router, Map: n.Route.Map, Tell: tell}, Vouches: n.vouches, Now: config.Now}
 }
 
 // logErasures keeps the node's audit log up with the cluster's erasures, and after a vouch the cluster with the log's, until ctx ends.
@@ -26,13 +31,17 @@ func (n *Node) logErasures(ctx context.Context, config *Config) {
 		return struct{}{}, book.Take(ctx, news)
 	}))
 	n.running.Go(func() { book.Run(ctx) })
-	n.running.Go(func() {
-		n.vouched.run(ctx, n.host.Load().Ready, func(ctx context.Context, lostData bool) error {
-			logs, err := config.Audit.Files()
-			if err != nil {
-				return err
-			}
-			return n.Eraser.Redo(ctx, logs, lostData)
-		})
-	})
+	tell := func(ctx context.Context, node string, v *erasure.Vouch) (*erasure.Progress, error) {
+		return rpc.Ask[erasure.Progress](ctx, n.Peers, node, methodHearVouch, v)
+	}
+	mender := &erasure.Mender{Eraser: n.Eraser, Logs: config.Audit.Files, Serves: n.host.Load().Ready, Tell: tell}
+	n.running.Go(func() { n.vouches.Run(ctx, mender) })
+}
+
+// beforeVouch returns what the node does before a vouch gives up the data of some groups.
+func (n *Node) beforeVouch(config *Config) func(context.Context, []uint32) error {
+	return func(ctx context.Context, lossy []uint32) error {
+		shards := slices.DeleteFunc(slices.Clone(lossy), func(group uint32) bool { return group == placement.Directory })
+		return n.vouches.Begin(ctx, config.Now(), shards)
+	}
 }

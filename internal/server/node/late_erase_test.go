@@ -28,6 +28,7 @@ func TestAnErasureThatFailedLeavesTheNextMeetingAlone(t *testing.T) {
 	check(t, c.nodes[0].Router.EraseRoom(c.ctx, first.id))
 	next := first
 	next.opened += 10 * 60_000
+	c.load(next.id, next.sessions()...)
 	c.hold(next)
 	before := must(c.export(next.id))
 

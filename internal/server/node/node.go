@@ -113,7 +113,7 @@ type Node struct {
 
 	warnings warnings
 	signOuts owedSignOuts
-	vouched  afterVouch
+	vouches  *erasure.Vouches // nil in an edge
 }
 
 // Connect returns an edge's link, once it has reached a node or ctx ends.
@@ -205,19 +205,20 @@ func (n *Node) join(ctx, running context.Context, config Config) (err error) {
 	if err := n.signOuts.open(filepath.Join(config.Dir, "sign-outs")); err != nil {
 		return err
 	}
-	n.vouched.open(filepath.Join(config.Dir, "vouched"))
+	n.vouches = erasure.OpenVouches(filepath.Join(config.Dir, "vouched"))
+	server.Handle(methodHearVouch, rpc.Answer(n.vouches.Hear))
 	server.Handle(methodOweSignOut, rpc.Answer(n.signOuts.keep))
 	n.board = waking.NewBoard(ownLanes{n})
 	n.board.Serve(server)
 	blocks := shipper{n}
 	server.Handle(methodBlocks, blocks.ship)
-	fanout.Serve(server, n.admit, n.replica, n.known)
+	fanout.Serve(server, n.admit, n.replica, n.known, n.vouches.Withheld)
 
 	hosting := membership.Config{
 		Dir: config.Dir, Server: server, Peers: n.Peers, Seeds: config.Peers, Shards: config.Shards, BeforeRestore: n.beforeRestore, BeforeJoin: config.beforeJoin,
 		Zone: config.Zone, DeadAfter: config.DeadAfter, Now: config.Now, CopyRate: config.CopyMiB << 20,
-		FirstCommand: firstCommand, Flags: config.settings(), Describe: describeShard, BeforeVouch: n.vouched.begin, NotReady: n.vouched.ready,
-		Chores: map[string]func() error{"write its audit log": config.Audit.Failure, "repeat the erasures that a vouch may have undone": n.vouched.lastFailure},
+		FirstCommand: firstCommand, Flags: config.settings(), Describe: describeShard, BeforeVouch: n.beforeVouch(&config), NotReady: n.vouches.Ready,
+		Chores: map[string]func() error{"write its audit log": config.Audit.Failure, "finish a vouch": n.vouches.Failure},
 		Machines: machines{
 			History: history.Options{Archive: n.archive, Stopping: running}, SealEvery: config.SealEvery, Shipper: blocks, Sealing: background.NewTurns(background.Sealing),
 			Windows: shard.NewWindowCache(shard.WindowCacheBytes(debug.SetMemoryLimit(-1))), Budget: shard.NewBudget(debug.SetMemoryLimit(-1)), Now: config.Now, Damaged: n.damaged, Asked: n.board.Asked,
@@ -271,7 +272,7 @@ func (n *Node) damaged(id uint32, err error) {
 // Ready says why the process cannot serve yet, if it cannot. A node must vote in all its groups, so that rolling restarts are safe.
 func (n *Node) Ready() error {
 	if host := n.host.Load(); host != nil {
-		return cmp.Or(host.Ready(), n.vouched.ready())
+		return cmp.Or(host.Ready(), n.vouches.Ready())
 	}
 	return nil
 }

@@ -202,7 +202,7 @@ func TestErasure(t *testing.T) {
 	for i := range 9 {
 		s.sessions[i].LeftAt = 0
 	}
-	must(c.nodes[0].Router.Register(c.ctx, s.room, s.sessions[:9]))
+	c.load(s.room, s.sessions[:9]...)
 	if lines := must(c.export(s.room)); len(lines) != 9 {
 		t.Errorf("a new room of the same id has %d lines", len(lines))
 	}

@@ -1,12 +1,14 @@
 package node_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -14,9 +16,12 @@ import (
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/cluster/shard/eraser"
 	"example.com/freezeframe/internal/cluster/shard/tombstone"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/apierr"
-	"example.com/freezeframe/internal/lib/knownbug"
+	"example.com/freezeframe/internal/lib/sleep"
 	"example.com/freezeframe/internal/server/audit"
+	"example.com/freezeframe/internal/server/erasure"
 	"example.com/freezeframe/internal/server/node"
 	"example.com/freezeframe/report"
 )
@@ -24,21 +29,81 @@ import (
 // Only the audit logs still have the erasure.
 func TestAnErasureOutlivesTheDisksOfBothCopiesThatMadeIt(t *testing.T) {
 	t.Parallel()
-	loseBothCopiesOfAnErasure(t, start(t, 3, node.Config{}))
+	c := start(t, 3, node.Config{})
+	c.loseBothCopiesOfAnErasure()
+	c.expectErasedOnceItAnswers()
 }
 
-// What is left of this cluster is just what would be left of one that had made no erasure. See journal/bugs/vouch-undoes-erasure.md.
+// What is left of this cluster is just what would be left of one that had made no erasure. So it asks for what has come out of the pipes.
 func TestAnErasureOutlivesBothCopiesWhoseAuditLogsArePipes(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expect(t, "the erased room is served again") {
-		return
+	c := startWithPipes(t)
+	c.loseBothCopiesOfAnErasure()
+	c.expectWaitForLogs()
+	c.down()
+	c.up()
+	c.expectWaitForLogs()
+
+	settle := func(logs ...string) error {
+		return c.asTold(func() error { return c.nodes[0].Eraser.SettleVouches(c.ctx, must(erasure.ReadStatements(logs))) })
 	}
+	if err := settle(c.auditLogs[2]); !apierr.Is(err, apierr.Conflict) {
+		t.Fatalf("the log of the node that had missed the erasure gives %v", err)
+	}
+	check(t, settle(c.auditLogs[1:]...))
+	c.expectErasedOnceItAnswers()
+}
+
+func TestAnOperatorCanSayThatTheLogsAreLostToo(t *testing.T) {
+	t.Parallel()
+	c := startWithPipes(t)
+	c.loseBothCopiesOfAnErasure()
+	c.expectWaitForLogs()
+	check(t, c.nodes[1].Eraser.SettleVouches(c.ctx, nil))
+	c.eventually("the room is served", func() bool {
+		_, err := c.export("7731")
+		return err == nil
+	})
+}
+
+// startWithPipes gives three nodes audit logs that they cannot read back. A collector keeps them at c.auditLogs.
+func startWithPipes(t *testing.T) *cluster {
 	c := plan(t, 3, node.Config{})
 	for i := range c.configs {
-		c.configs[i].Audit = audit.New(io.Discard)
+		collected := must(os.Create(c.auditLogs[i]))
+		t.Cleanup(func() { _ = collected.Close() })
+		c.configs[i].Audit = audit.New(collected)
 	}
 	check(t, c.found("", nil))
-	loseBothCopiesOfAnErasure(t, c)
+	return c
+}
+
+func (c *cluster) expectWaitForLogs() {
+	c.eventually("status asks for the logs", func() bool {
+		status, err := c.nodes[0].Route.Status(c.ctx)
+		return err == nil && strings.Contains(fmt.Sprint(status.Nodes), "freezeframe erase repeat --erasures")
+	})
+	// A read goes on trying for as long as its caller waits.
+	ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+	defer cancel()
+	var reading sync.WaitGroup
+	for _, n := range c.nodes {
+		for what, read := range map[string]func() error{
+			"a search": func() error {
+				_, err := n.Router.Stays(ctx, &scan.StaysQuestion{Participant: "u-1", Span: clock.Always, Limit: 10})
+				return err
+			},
+			"an export": func() error { return n.Router.Export(ctx, "7731", clock.Always, io.Discard) },
+			"a backup":  func() error { return n.Router.Backup(ctx, io.Discard) },
+		} {
+			reading.Go(func() {
+				if read() == nil {
+					c.t.Errorf("%s is answered", what)
+				}
+			})
+		}
+	}
+	reading.Wait()
 }
 
 // listLostErasure lists a room's erasure as if its shard had since lost it, and returns its time.
@@ -81,7 +146,7 @@ func TestANodeThatHasLostDataRepeatsTheListedErasures(t *testing.T) {
 			c.send(room, report.Session{ID: "next", Participant: "u-next", Name: "Grace Next", JoinedAt: at + 1})
 		}
 	}
-	check(t, c.nodes[0].Eraser.Redo(c.ctx, c.auditLogs, true))
+	check(t, c.nodes[0].Eraser.Redo(c.ctx, must(erasure.ReadStatements(c.auditLogs)), true))
 	if !strings.Contains(c.text("refused"), "Kowalska") {
 		t.Error("an erasure that was refused has been made")
 	}
@@ -108,7 +173,7 @@ func TestALostErasureOfALargeRoomTakesNobodyWhoWasRegisteredAheadForALaterMeetin
 			c.send(room, report.Session{ID: "next", Participant: "u-next", Name: "Grace Next", JoinedAt: at + 1})
 		}
 	}
-	check(t, c.nodes[0].Eraser.Redo(c.ctx, c.auditLogs, true))
+	check(t, c.nodes[0].Eraser.Redo(c.ctx, must(erasure.ReadStatements(c.auditLogs)), true))
 	if erased, reused := c.text("erased"), c.text("reused"); erased != "" || strings.Contains(reused, "Kowalska") || !strings.Contains(reused, "Grace") {
 		t.Errorf("the rooms have %q and %q", erased, reused)
 	}
@@ -133,7 +198,9 @@ func TestStatusSaysThatAVouchedNodeStillRepeatsErasures(t *testing.T) {
 	c.eventually("status says that the node is ready", func() bool { return must(n.Route.Status(c.ctx)).Nodes[0].Ready })
 }
 
-func loseBothCopiesOfAnErasure(t *testing.T, c *cluster) {
+// loseBothCopiesOfAnErasure also has an agent ask for the room throughout the vouches.
+func (c *cluster) loseBothCopiesOfAnErasure() {
+	t := c.t
 	// With one node down, the room is certain to be on the node that will keep its disk.
 	check(t, c.nodes[1].Close())
 	c.send("7731", annaIn("a"))
@@ -149,19 +216,34 @@ func loseBothCopiesOfAnErasure(t *testing.T, c *cluster) {
 		check(t, os.RemoveAll(config.Dir))
 		c.nodes = append(c.nodes, must(node.Start(c.ctx, config)))
 	}
-	var lines []string
+	vouching, done := context.WithCancel(c.ctx)
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	defer done()
+	asking.Go(func() {
+		for survivor := c.nodes[0]; sleep.For(vouching, time.Millisecond); {
+			if survivor.Router.Export(vouching, "7731", clock.Always, io.Discard) == nil {
+				t.Error("the erased room is served during the vouches")
+				return
+			}
+		}
+	})
 	c.eventually("the vouches bring the cluster back", func() bool {
 		for _, config := range c.configs {
 			_, _ = c.nodes[0].Route.AcceptLoss(c.ctx, config.Address) // it is given again until the cluster is ready
 		}
 		return c.nodes[0].Ready() == nil && c.nodes[1].Ready() == nil && c.nodes[2].Ready() == nil
 	})
+}
+
+func (c *cluster) expectErasedOnceItAnswers() {
+	var lines []string
+	var err error
 	c.eventually("the cluster answers for the room", func() bool {
-		var err error
 		lines, err = c.export("7731")
 		return !apierr.Is(err, apierr.Unavailable)
 	})
-	if strings.Contains(strings.Join(lines, "\n"), "Kowalska") {
-		t.Errorf("the erased room is served again: %s", lines)
+	if !apierr.Is(err, apierr.UnknownRoom) {
+		c.t.Errorf("the erased room is served again: %s, %v", lines, err)
 	}
 }

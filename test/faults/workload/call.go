@@ -116,6 +116,7 @@ func sleep(ctx context.Context, d time.Duration) bool {
 
 // register returns the sessions' tokens, or nil if ctx ends first.
 func (w *Workload) register(ctx context.Context, turn int, r *room, sessions ...report.Session) (tokens []string) {
+	body := map[string]any{"sessions": sessions}
 	w.insist(ctx, &turn, func(node string) bool {
 		// In release 1.0.0, the process that takes a room's first registration chooses the size of its lanes.
 		if first := r.registered == 0 && w.Upgrading.Load(); first && r.wide {
@@ -127,17 +128,25 @@ func (w *Workload) register(ctx context.Context, turn int, r *room, sessions ...
 		e := r.event(record.Register, node)
 		e.Sessions = sessions
 		defer w.Record.Add(e)
-		w.call(ctx, e, reportPatience, w.BackendKey, "/v1/rooms/"+r.id+"/sessions", map[string]any{"sessions": sessions}, func(text []byte) error {
-			var answer struct{ Sessions []struct{ Token string } }
+		w.call(ctx, e, reportPatience, w.BackendKey, "/v1/rooms/"+r.id+"/sessions", body, func(text []byte) error {
+			var answer struct {
+				Sessions []struct{ Token string }
+				ErasedAt int64 `json:"erased_at"`
+			}
 			if err := json.Unmarshal(text, &answer); err != nil || len(answer.Sessions) != len(sessions) {
 				return fmt.Errorf("no token for each session (%w)", err)
+			}
+			// A room that has an erased one's id and times must be loaded by that erasure's name.
+			if opening := r.life > 0 && r.registered == 0; opening && answer.ErasedAt != 0 {
+				body["reload"] = answer.ErasedAt
+				return nil
 			}
 			for _, s := range answer.Sessions {
 				tokens = append(tokens, s.Token)
 			}
 			return nil
 		})
-		if tokens == nil {
+		if !e.OK() {
 			r.doubt(e)
 		}
 		return tokens != nil

@@ -22,6 +22,8 @@ type Assign struct {
 	LaneSize int // used if the room is new
 	// NotBefore, if set, takes the place of Now in the comparison with erasures: the caller was still waiting after any that is dated up to then.
 	NotBefore int64 `cbor:",omitempty"`
+	// Reload, if it is the time of the room's last erasure, has the sessions from before that stored again.
+	Reload int64 `cbor:",omitempty"`
 }
 
 // KindAssigns is the kind of Assigns.
@@ -80,6 +82,8 @@ type Result struct {
 	Places  []Place `cbor:",omitempty"`
 	// Nameless lists the sessions of an Assign whose names have been erased, and must not go to their lanes.
 	Nameless []int `cbor:",omitempty"`
+	// VoidedAt is the time of the room's erasure, if an Assign has left out some sessions from before it.
+	VoidedAt int64 `cbor:",omitempty"`
 	// Each has the results of an Assigns.
 	Each []Result `cbor:",omitempty"`
 	// Until is, for an Assign, the log time up to which the further lanes may take the sessions.

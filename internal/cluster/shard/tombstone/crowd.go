@@ -9,12 +9,12 @@ import (
 	"example.com/freezeframe/report"
 )
 
-// A restore learns of an erased room's sessions from the audit logs, which cannot take millions. So for a large room
-// they get a crowd, which is one entry that stands for them all. It gives the latest joined_at that any of them can have,
+// A crowd is one entry that stands for all of an erased room's sessions, where even their fingerprints are too many, or
+// release 4.0.0 has logged none. It gives the latest joined_at that any of them can have,
 // and is Open if any could come again without showing its age. A session that may be one of a crowd cannot be told from
 // a new one. It is therefore stored, so that no report is lost, but without its name.
 
-// mostListed is the most tombstones of one room that are given one by one.
+// mostListed is the most tombstones of one room that are given whole.
 const mostListed = 1000
 
 // Crowd returns the entry that stands for some sessions of one room. They may include an earlier crowd.
@@ -29,21 +29,23 @@ func Crowd(sessions []command.ErasedSession) []command.ErasedSession {
 
 func isCrowd(e *command.ErasedSession) bool { return len(e.Hash) == partBytes }
 
-// SessionsIn returns, in order, those of a room's sessions that an erasure has met, or else their crowd.
+// SessionsIn returns, in order, those of a room's sessions that an erasure has met, or else their fingerprints.
 func (s Set) SessionsIn(room string, search Search) (met []command.ErasedSession, _ error) {
+	var all Fingerprints
 	err := s.eachSession(search, roomHash(room), func(key string, t *session) {
-		met = append(met, t.describe(key))
-		if len(met) > mostListed {
-			met = Crowd(met)
+		one := t.describe(key)
+		all.add(one)
+		if len(met) <= mostListed {
+			met = append(met, one)
 		}
 	})
+	if len(met) > mostListed {
+		return all.Entries(), err
+	}
 	order := func(a, b command.ErasedSession) int {
 		return cmp.Or(bytes.Compare(a.Hash, b.Hash), cmp.Compare(a.JoinedAt, b.JoinedAt))
 	}
 	slices.SortStableFunc(met, order)
-	if len(met) > 0 && isCrowd(&met[0]) {
-		met = Crowd(met)
-	}
 	return slices.CompactFunc(met, func(a, b command.ErasedSession) bool { return order(a, b) == 0 }), err
 }
 
@@ -51,6 +53,9 @@ func (s Set) SessionsIn(room string, search Search) (met []command.ErasedSession
 type crowd struct {
 	At, LatestJoin int64
 	Open           bool
+	// Fingerprints, in place of those two, are of sessions that existed by Since.
+	Fingerprints []byte `cbor:",omitempty"`
+	Since        int64  `cbor:",omitempty"`
 }
 
 func (s Set) crowd(roomHash string) (t crowd, _ error) {
@@ -63,7 +68,7 @@ func (s Set) crowd(roomHash string) (t crowd, _ error) {
 func (s Set) buryCrowd(e *command.ErasedSession, at int64) error {
 	before, err := s.crowd(string(e.Hash))
 	if err == nil {
-		s.Table.Put(crowdPrefix+string(e.Hash), crowd{max(at, before.At), max(e.JoinedAt, before.LatestJoin), e.Open || before.Open})
+		s.Table.Put(crowdPrefix+string(e.Hash), crowd{At: max(at, before.At), LatestJoin: max(e.JoinedAt, before.LatestJoin), Open: e.Open || before.Open})
 	}
 	return err
 }

@@ -39,8 +39,8 @@ func TestTheTombstonesOfClusterVersion5StillHold(t *testing.T) {
 	}{
 		{session: report.Session{ID: "s", Participant: "anna"}},
 		{session: report.Session{ID: "ahead", Participant: "anna", JoinedAt: 3000}},
-		{session: report.Session{ID: "dated", Participant: "anna", JoinedAt: 900}},
-		{session: report.Session{ID: "dated", Participant: "chen", JoinedAt: 1400}},
+		{session: report.Session{ID: "dated", Participant: "anna", JoinedAt: 900}, void: true},
+		{session: report.Session{ID: "dated", Participant: "chen", JoinedAt: 1400}, void: true},
 		{session: report.Session{ID: "left", Participant: "boris", JoinedAt: 1900, LeftAt: 4000}, void: true},
 		{session: report.Session{ID: "ahead", Participant: "boris", JoinedAt: 3000, LeftAt: 4000}, void: true, mayBeNew: true},
 		{session: report.Session{ID: "guest", Participant: "dora", JoinedAt: 2500, LeftAt: 4000}, void: true, mayBeNew: true},

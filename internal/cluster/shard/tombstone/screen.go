@@ -14,6 +14,8 @@ type Registration struct {
 	Sessions []report.Session
 	// Proposed is a time up to which the registration is known to follow every erasure.
 	Proposed int64
+	// Reload is as in command.Assign.
+	Reload int64
 	// Lane is nil if the lane does not exist.
 	Lane *Living
 }
@@ -35,6 +37,8 @@ type Screening struct {
 	Overtaken int64
 	// Nameless lists the sessions from which Screen has taken the name, and Void those of an erased room, which must not be stored.
 	Nameless, Void []int
+	// RoomErasedAt, at a home, is the Reload that would store those that are Void.
+	RoomErasedAt int64
 	// Erased names both kinds. Their erasure may not have met them, as they may not have been stored yet.
 	Erased []command.ErasedSession
 	// Gone says that the lane is of an erased room, and must not be made.
@@ -62,7 +66,7 @@ func (s Set) Screen(r *Registration) (found Screening, _ error) {
 		latest = max(latest, f.nameErasedAt)
 		void, nameless := f.void || found.Gone, f.erasedAt != 0 && session.Name != ""
 		if void {
-			found.Void = append(found.Void, i)
+			found.Void, found.RoomErasedAt = append(found.Void, i), known.room
 		}
 		if nameless {
 			session.Name, found.Nameless = "", append(found.Nameless, i)
@@ -91,16 +95,15 @@ func (s Set) judge(r *Registration, known *erasures, session *report.Session) (f
 	if err != nil {
 		return f, err
 	}
-	f.erasedAt, f.void, err = s.closesErased(r, known, session)
-	if err != nil {
-		return f, err
-	}
-	renews, err := s.renewsErased(r, known, session, f.nameErasedAt != 0)
-	if err != nil {
-		return f, err
-	}
-	if renews {
-		f.erasedAt = cmp.Or(f.erasedAt, known.room)
+	if reloads := r.Reload != 0 && r.Reload == known.room && !s.LoadsUnasked; !reloads {
+		f.erasedAt, f.void, err = s.ofErasedRoom(r, known, session)
+		renews, unread := s.renewsErased(r, known, session, f.nameErasedAt != 0)
+		if err := errors.Join(err, unread); err != nil {
+			return f, err
+		}
+		if renews {
+			f.erasedAt = cmp.Or(f.erasedAt, known.room)
+		}
 	}
 	older, err := s.existedBy(r, session, f.nameErasedAt)
 	if older || r.Proposed < f.nameErasedAt || s.renews(r.Older, session) {
@@ -109,13 +112,15 @@ func (s Set) judge(r *Registration, known *erasures, session *report.Session) (f
 	return f, err
 }
 
-// closesErased returns the time of a room's erasure, if a registration gives the left_at of a session from before it.
-// That is void unless the backend has loaded the session again since, and the room thus waits to hear of its end.
-func (s Set) closesErased(r *Registration, known *erasures, session *report.Session) (at int64, void bool, _ error) {
-	if session.LeftAt == 0 {
-		return 0, false, nil
+// ofErasedRoom returns the time of a room's erasure, if a session is from before it.
+// That is void unless the backend has loaded it again since, and the room thus waits to hear of its end.
+func (s Set) ofErasedRoom(r *Registration, known *erasures, session *report.Session) (at int64, void bool, _ error) {
+	switch {
+	case session.LeftAt != 0:
+		at = known.roomGone()
+	case !s.LoadsUnasked:
+		at = known.room
 	}
-	at = known.roomGone()
 	if older, err := s.existedBy(r, session, at); !older {
 		return 0, false, err
 	}
@@ -134,7 +139,7 @@ func (s Set) closesErased(r *Registration, known *erasures, session *report.Sess
 	return at, !loaded, err
 }
 
-// renewsErased reports whether a session had not ended when its room was erased.
+// renewsErased reports whether a session had not ended when its room was erased, or may be one of such a crowd.
 func (s Set) renewsErased(r *Registration, known *erasures, session *report.Session, nameErased bool) (bool, error) {
 	if known.room == 0 || s.ByTimeAlone {
 		return false, nil
@@ -156,7 +161,10 @@ func (s Set) existedBy(r *Registration, session *report.Session, erasedAt int64)
 		return older, nil
 	}
 	t, found, err := s.session(sessionKey(sessionHash(r.Room, session), session.JoinedAt))
-	return found && t.Since <= erasedAt, err
+	if found || err != nil {
+		return found && t.Since <= erasedAt, err
+	}
+	return s.hadFingerprint(r.Room, session, erasedAt)
 }
 
 // joinedBy reports whether a registration itself shows that its session is older than an erasure.

@@ -82,6 +82,9 @@ func (s Set) buryOne(one *command.ErasedSession, t session) error {
 	if isCrowd(one) {
 		return s.buryCrowd(one, t.At)
 	}
+	if hasFingerprints(one) {
+		return s.buryFingerprints(one, t.At)
+	}
 	t.Since, t.Open = one.Since, one.Open
 	err := s.burySession(sessionKey(string(one.Hash), 0), t)
 	if err == nil && one.JoinedAt > one.Since {
@@ -141,7 +144,8 @@ func (s Set) Homeless(search Search) (met []command.ErasedSession, _ error) {
 	for key := range crowds {
 		t, unread := s.crowd(key[len(crowdPrefix):])
 		if t.At != 0 {
-			met = append(met, command.ErasedSession{Hash: []byte(key[len(crowdPrefix):]), JoinedAt: t.LatestJoin, Open: t.Open})
+			hash := append([]byte(key[len(crowdPrefix):][:partBytes]), t.Fingerprints...)
+			met = append(met, command.ErasedSession{Hash: hash, Since: t.Since, JoinedAt: t.LatestJoin, Open: t.Open})
 		}
 		err = errors.Join(err, unread)
 	}

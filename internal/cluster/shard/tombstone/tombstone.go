@@ -4,8 +4,7 @@
 // what has been erased meanwhile. A registration can also reach a log long after its caller was told that it failed.
 // So an erasure leaves a tombstone, which is a hash of the ids and a time, and Screen holds each session against them.
 // There is one rule. A session that existed by the time of an erasure loses its name if that was erased, and is void
-// if its room was erased and it gives a left_at. Without one, it is stored again, but has its name only if it had ended
-// by then: that is a past room which is loaded anew, while any other is having its token renewed. All else is new data.
+// if its room was erased, unless the registration names that erasure to load the room again. All else is new data.
 //
 // Most sessions show their age by their joined_at. One that gives none, or was registered ahead, does not. So each
 // session that an erasure meets gets a tombstone of its own, at the room's home, which says since when it has existed.
@@ -35,7 +34,7 @@ const (
 	namePrefix = "N"
 	// sessionPrefix holds a session.
 	sessionPrefix = "S"
-	// crowdPrefix holds a crowd.
+	// crowdPrefix holds a crowd or, with one more byte, some of its fingerprints.
 	crowdPrefix = "Z"
 	// everywherePrefix holds the time of an erasure that every shard keeps, as no one home is known for it.
 	// It is of a participant's name in every room, or else InRoom.
@@ -76,6 +75,9 @@ type Set struct {
 	NoLanes bool
 	// ByTimeAlone is for the replay of a log from before sessions had tombstones, which must store the sessions that it stored then.
 	ByTimeAlone bool
+	// LoadsUnasked is for the log of release 4.0.0, which voided only a session that gave a left_at. It stored any other, and
+	// took the name unless the session had ended by the erasure.
+	LoadsUnasked bool
 }
 
 func (s Set) read(key string) (at int64, _ error) {

@@ -1,0 +1,90 @@
+package node_test
+
+import (
+	"fmt"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/freezeframe/internal/lib/caller"
+	"example.com/freezeframe/internal/server/erasure"
+	"example.com/freezeframe/internal/server/node"
+	"example.com/freezeframe/report"
+)
+
+// The backend has given up before the erasure, but its proxy delivers the request afterwards, and waits for the answer.
+// A room that is loaded again would look the same, had it not to say so. See journal/bugs/paused-gateway-revives-erased.md.
+func TestARegistrationThatAProxyDeliversAfterItsCallerHasGoneBringsNothingBack(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, node.Config{})
+	held := annaIn("a")
+	held.JoinedAt = time.Now().UnixMilli()
+	c.send("weekly", firstToJoin)
+	port := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer port.Close()
+	proxy := must(net.Dial("tcp", port.Addr().String()))
+	defer proxy.Close()
+	fromProxy := must(port.Accept())
+	defer fromProxy.Close()
+	check(t, c.eraseAsOperator("weekly", ""))
+	check(t, c.asTold(func() error {
+		_, err := c.nodes[0].Router.Register(caller.On(c.ctx, fromProxy), "weekly", []report.Session{held})
+		return err
+	}))
+	c.expectWithout("weekly", held.Participant)
+}
+
+// Only its fingerprint parts it from a new session that is registered as it ends. See journal/bugs/restore-forgets-erased-sessions.md.
+func TestALeftAtAfterARestoreStoresNoSessionOfALargeErasedRoom(t *testing.T) {
+	t.Parallel()
+	source := start(t, 1, node.Config{})
+	backup := source.backupFile()
+	ahead := annaAhead("ahead", time.Hour)
+	sessions := []report.Session{ahead}
+	for i := range 1100 {
+		sessions = append(sessions, report.Session{ID: fmt.Sprint("s", i), Participant: fmt.Sprint("p", i)})
+	}
+	source.send("large", sessions...)
+	check(t, source.eraseAsOperator("large", ""))
+	source.down()
+
+	c := source.restored(backup, node.Config{})
+	ahead.LeftAt = ahead.JoinedAt + 1000
+	c.send("large", ahead)
+	if text := c.text("large"); strings.Contains(text, ahead.Participant) {
+		t.Errorf("the erased session is stored again: %s", text)
+	}
+	twin := report.Session{ID: "new", Participant: "u-new", Name: "Grace Next", JoinedAt: ahead.JoinedAt, LeftAt: ahead.LeftAt}
+	c.send("large", twin, sessions[1], sessions[1100])
+	if text := c.text("large"); !strings.Contains(text, twin.Name) || strings.Count(text, `"participant"`) != 1 {
+		t.Errorf("after a new session and two renewals, the room has %s", text)
+	}
+}
+
+// Such a release logged no sessions with an erasure. So the backup, the logs and the request are the same whether the session was
+// registered ahead and erased, or is a new one that is registered as it ends. See journal/bugs/old-erasure-has-no-sessions.md.
+func TestAnErasureThatAnEarlierReleaseLoggedCannotTellASessionThatWasAheadFromANewOne(t *testing.T) {
+	t.Parallel()
+	session := annaAhead("ahead", 10*time.Minute)
+	closed := session
+	closed.LeftAt = session.JoinedAt + 1000
+	for history, registeredAhead := range map[string]bool{"erased": true, "new": false} {
+		source := start(t, 1, node.Config{})
+		source.send("weekly", firstToJoin, annaIn("earlier"))
+		backup := source.backupFile()
+		if registeredAhead {
+			source.send("weekly", session)
+		}
+		logged := source.eraseAndLog("weekly", session.Participant)
+		source.down()
+
+		logged.Sessions = nil
+		c := restore(t, backup, (&erasure.Owed{Erasures: []erasure.Erasure{logged}}).Encode(), 1, node.Config{})
+		c.expectWithout("weekly", session.Name)
+		c.send("weekly", closed)
+		if text := c.text("weekly"); strings.Count(text, session.Name) != 1 {
+			t.Errorf("if the session is %s, the room has %s", history, text)
+		}
+	}
+}
