@@ -63,6 +63,7 @@ func (l *Lane) sessionAt(slot uint32) session {
 // Vacate makes each slot, in order and of a whole lane, that of a session with no id, which has finished. The next seal packs it away.
 func (l *Lane) Vacate(slots []uint32) {
 	l.wake()
+	l.waitingWindows.Store(nil)
 	for _, slot := range slots {
 		seat := l.seatOf(slot)
 		l.waiting -= l.sessions[seat].loose.waiting()

@@ -31,9 +31,11 @@ type Lane struct {
 	irregular []bool
 	// debtors is nil unless a large lane has been asked for its debts since the last seal.
 	debtors atomic.Pointer[debtors]
-	open    *Stretch
-	voter   votes.Voter
-	active  activity
+	// waitingWindows is nil unless the waiting reports have been asked about of late.
+	waitingWindows atomic.Pointer[waitingWindows]
+	open           *Stretch
+	voter          votes.Voter
+	active         activity
 
 	time      watermark.LogTime // as of the latest Advance
 	watermark int64

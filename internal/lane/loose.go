@@ -101,6 +101,7 @@ func (l *Lane) saveAmongNeighbours(seat uint32, stamp clock.Stamp, saved *Saved)
 		saved.Layout, saved.Row = o.layoutOf(s.form), bytes.Clone(saved.Row)
 		l.waiting++
 		o.Waiting = slices.Insert(o.Waiting, o.waitingIndex(stamp.Seq), waiting{stamp.Seq, s.form, *saved})
+		l.noteWaiting(s.slot, stamp.Seq, saved.At)
 	}
 	o.doubtSleep(at, &s.ledger)
 	if moved {
@@ -144,12 +145,14 @@ func (l *Lane) placeAgain(seat uint32, near int64) (moved bool) {
 		at, settled := o.place(&w)
 		if at != w.At {
 			l.noteMove(&w.Saved, at)
+			l.noteWaitingMoves(s.slot, &w, at)
 			s.ledger.Ends = s.ledger.Ends.Cover(clock.Instant(at.End))
 			s.ledger.Move(w.Seq, w.At, at)
 			w.At, moved = at, true
 		}
 		if settled {
 			l.fix(seat, w.form, &w.Saved)
+			l.noteWaiting(s.slot, w.Seq, w.At)
 			l.waiting--
 			continue
 		}

@@ -5,8 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"example.com/freezeframe/internal/lane/clock"
-	"example.com/freezeframe/internal/lane/ledger"
 	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/report"
 )
@@ -143,28 +141,4 @@ func (l *Lane) WeighWindows() (grown int) {
 	grown = w.set.Bytes() - w.weighed
 	w.weighed += grown
 	return grown
-}
-
-// WaitingWindows returns the windows of the waiting reports that end in the span, or nil if there are none.
-func (l *Lane) WaitingWindows(ends clock.Span) (set *summary.Set) {
-	if l.waiting == 0 {
-		return nil
-	}
-	var row report.Row
-	for seat := range l.sessions {
-		if !l.irregular[seat] && l.frontiers[seat] != ledger.Settled {
-			continue // it is steady, which spares a wait for its memory
-		}
-		s := &l.sessions[seat]
-		s.loose.each(func(saved *Saved) {
-			if !ends.Contains(saved.At.End) {
-				return
-			}
-			if set == nil {
-				set = summary.NewSet()
-			}
-			set.Add(s.slot, saved.At, saved.Layout, saved.Decode(&row))
-		})
-	}
-	return set
 }

@@ -36,6 +36,7 @@ func (c *Counts) instalments() []*Counts {
 	for i := 0; i < len(b.newestOn) && len(in.made) == 0; i++ {
 		for t := b.newestOn[i]; t != nil; t = t.previous {
 			for p := t.newest; p != nil; p = p.older {
+				clear(p.told)
 				in.changed = append(in.changed, tallyPage{t, p})
 			}
 		}

@@ -58,6 +58,8 @@ type Intervals struct {
 	// latest has the newest interval of each series, by index plus one, once its session has over joinDepth intervals.
 	// Without it, each report of a viewer with many troubled tracks would add an interval for every one of them.
 	latest map[series]uint32
+	// withdrawn counts the intervals of All that are in no chain, and overlap no time.
+	withdrawn int
 
 	Buckets []Bucket
 	// ids is how many shapes or streams the set has.

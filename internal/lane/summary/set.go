@@ -106,6 +106,8 @@ type builder struct {
 	instalments instalments
 	// narrow, if set, says which tracks to take in.
 	narrow *Pruning
+	// weight is what a report counts for in the sums: 1, or -1 while it is withdrawn.
+	weight int64
 }
 
 // Plan is how to read the rows of one layout.
@@ -138,7 +140,7 @@ type reading struct {
 func NewSet() *Set {
 	return &Set{Counts: Counts{open: &builder{
 		plans: map[*report.Layout]*Plan{}, streamID: map[Stream]uint32{}, relayID: map[string]uint32{},
-		shapeID: map[string]uint32{}, lines: map[line]*tally{},
+		shapeID: map[string]uint32{}, lines: map[line]*tally{}, weight: 1,
 	}}}
 }
 
@@ -153,7 +155,7 @@ func (s *Set) KeepAs(block uint64) { s.serial = SerialOf(block) }
 // SerialOf returns the Serial of a block's set.
 func SerialOf(block uint64) uint64 { return 1<<63 | block }
 
-// Serial tells a kept set from all others. It is 0 for one that is made for one question.
+// Serial tells a kept set from all others. It is 0 for one that nothing may be cached of.
 func (s *Set) Serial() uint64 { return s.serial }
 
 // Add counts one report. Each report of a lane goes to one set, once. A decoded set takes no more.
@@ -174,7 +176,11 @@ func spanCovered(at clock.Placement, dur int64) clock.Span {
 func (s *Set) AddPlain(slot uint32, at clock.Placement, p *Plan, dur int64, hidden bool) {
 	b := s.open
 	s.Ends = s.Ends.Cover(clock.Instant(at.End))
-	b.arrivals.add(at.End)
+	if b.weight > 0 {
+		b.arrivals.add(at.End)
+	} else {
+		b.arrivals.remove(at.End)
+	}
 
 	interval, watched := spanCovered(at, dur), s.tallyOf(p, hidden)
 	s.Covers = s.Covers.Cover(interval.Widen(SeamMs+Blur+freezeReachMs, Blur))

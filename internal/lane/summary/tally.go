@@ -100,10 +100,10 @@ func (b *builder) spread(t *tally, interval clock.Span, rates *amounts) {
 		to := min(interval.To, second*1000+1000)
 		at := second & (pageSeconds - 1)
 		if rates == nil {
-			t.latest[0][at] += to - from
+			t.latest[0][at] += b.weight * (to - from)
 		} else {
 			for i, rate := range rates[hitMs:] {
-				t.latest[i][at] += (to - from) * rate / 1000
+				t.latest[i][at] += b.weight * ((to - from) * rate / 1000)
 			}
 		}
 		from = to

@@ -1,0 +1,4 @@
+package lane
+
+// SummedWaiting returns how many waiting reports have been added to a set since their windows were last dropped.
+func (l *Lane) SummedWaiting() int { return l.waitingWindows.Load().summedReports }
