@@ -17,6 +17,7 @@ import (
 	"example.com/freezeframe/internal/tools/load"
 	"example.com/freezeframe/internal/tools/load/plan"
 	"example.com/freezeframe/internal/tools/load/tally"
+	"example.com/freezeframe/internal/tools/sim/mix"
 )
 
 func init() { commands = append(commands, newBenchCommand) }
@@ -91,6 +92,9 @@ func (b *benchFlags) addLoadFlags(flags *pflag.FlagSet) {
 	// Measures the main job; it has no gain of its own. Off, so that runs compare with the standard mix's, and as it takes six minutes.
 	// Turn it on to judge a change to tickets. See journal/real-storm.md.
 	flags.BoolVar(&l.Storm, "storm", false, "play a real storm: by default for 4m, on a keynote of 60000 with 10m of past, and 6000 tickets in the busiest minute")
+	// Looks for traffic that a storm's servers handle badly; it has no gain of its own. Off, as the main job's shares are the likelier ones.
+	// Set it after a change to what tickets cost. See journal/real-storm.md.
+	flags.StringVar((*string)(&l.Twist), "twist", "", fmt.Sprintf("with --storm: give three viewers or callers in ten one of %s", mix.Twists))
 	flags.IntVar(&l.Relays, "relays", 0, "with --wide: how many relays the rooms share (default: one for 5000 participants, from 6 to 300)")
 	flags.IntVar(&l.TicketsPerMinute, "tickets", 5000, "tickets a minute")
 	flags.IntVar(&l.TimelinesPerMinute, "timelines", 60, "timelines of the keynote a minute")
@@ -192,7 +196,7 @@ func (b *benchFlags) fillInDefaults(flags *pflag.FlagSet) (err error) {
 	switch {
 	case flags.Changed("keynote"):
 	case p.Storm:
-		p.Keynote = p.Participants
+		p.Keynote = min(p.Participants, largestKeynote)
 	case !p.Calls:
 		p.Keynote = min(p.Participants/4*2, largestKeynote)
 	}

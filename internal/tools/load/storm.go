@@ -44,9 +44,13 @@ type caller struct {
 // callerShares are in permille: of all callers, and for timeline of the consoles.
 type callerShares struct{ console, timeline, impatient int64 }
 
-func anyCallerShares(seed uint64) callerShares {
+func anyCallerShares(seed uint64, twist mix.Twist) callerShares {
 	d := dice.Key(seed).Named("callers").Roll()
-	return callerShares{console: d.Between(20, 40), timeline: d.Between(300, 700), impatient: d.Between(200, 400)}
+	shares := callerShares{console: d.Between(20, 40), timeline: d.Between(300, 700), impatient: d.Between(200, 400)}
+	if twist == mix.Consoles {
+		shares.console = mix.TwistedPermille
+	}
+	return shares
 }
 
 func (s callerShares) draw(key dice.Key) caller {
@@ -57,7 +61,7 @@ func (s callerShares) draw(key dice.Key) caller {
 
 // askStorm asks this part's share of the storm's tickets, each at its own time, and follows them up until the measured time ends.
 func (c *conductor) askStorm(ctx context.Context) {
-	shares := anyCallerShares(c.plan.Seed)
+	shares := anyCallerShares(c.plan.Seed, c.plan.Twist)
 	var callers sync.WaitGroup
 	for n, complaint := range c.rooms.Room(0).Complaints(c.plan.TicketsPerMinute) {
 		if n%c.plan.Parts != c.plan.Part || !tally.Sleep(ctx, time.UnixMilli(complaint.Due)) {

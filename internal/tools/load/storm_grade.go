@@ -183,9 +183,9 @@ func (t *ticket) waitOrNever() time.Duration {
 
 // kindsOf names the kinds of ticket among which a first wait is counted. They have targets of their own, or show why the slowest are slow.
 func (c *conductor) kindsOf(t *stormTicket) []string {
-	kinds := []string{"all", "on " + string(t.Question), "while the room is calm"}
+	kinds := []string{tally.AllTickets, "on " + string(t.Question), "prompted by " + t.Cause}
 	if t.In().Troubled(t.Due, aftermath) {
-		kinds[2] = "while a shared fault is on or just over"
+		kinds = append(kinds, "while a shared fault is on or just over")
 	}
 	if t.ownReportsAcknowledged() {
 		kinds = append(kinds, "with the person's reports acknowledged")

@@ -152,7 +152,10 @@ func (c *crowd) cast(rooms *mix.Mix, seats []int) {
 			c.sessions = append(c.sessions, s)
 		}
 	}
-	slices.SortStableFunc(c.sessions, func(a, b *session) int { return cmp.Compare(a.joins, b.joins) })
+	// A packed link is dialled for its first session, so those that connect together must be neighbours.
+	slices.SortStableFunc(c.sessions, func(a, b *session) int {
+		return cmp.Or(cmp.Compare(a.joins, b.joins), cmp.Compare(a.connects, b.connects))
+	})
 }
 
 // register is the platform's backend. It passes on each session once it has a token.

@@ -53,6 +53,8 @@ type Load struct {
 	// Storm makes the keynote that of a real storm. Its Backfill is then played during the Ramp, in order of time,
 	// and TicketsPerMinute is the rate of the busiest minute.
 	Storm bool `json:"storm,omitzero"`
+	// Twist, if set, makes one thing about the storm far more common.
+	Twist mix.Twist `json:"twist,omitzero"`
 	// Start is in Unix ms.
 	Start    int64         `json:"start"`
 	Ramp     time.Duration `json:"ramp_ns"`
@@ -119,6 +121,8 @@ func (l *Load) Validate() error {
 		return errors.New("only the wide mix takes a number of relays, of at least 2")
 	case l.Storm && (l.Keynote < mix.SmallestStorm || l.Wide || l.JoinInRamp || l.JoinBurst > 0 || l.AckOnly):
 		return fmt.Errorf("a storm needs a keynote of at least %d who join in its own way, a cluster to ask, and not the wide mix", mix.SmallestStorm)
+	case l.Twist != "" && (!l.Storm || !slices.Contains(mix.Twists, l.Twist)):
+		return fmt.Errorf("only a storm takes a twist, which is one of %s", mix.Twists)
 	case l.Storm && (l.Ramp < time.Second || l.Ramp > longestStormRamp):
 		return fmt.Errorf("a storm's ramp takes from 1s to %s, or the reports of its past would be late", longestStormRamp)
 	case l.Backfill > 0 && l.JoinBurst > 0:
@@ -176,7 +180,7 @@ func (l *Load) Mix() (*mix.Mix, error) {
 		config.KeynoteJoin, config.KeynoteWaits = l.Ramp, true
 	}
 	if l.Storm {
-		config.Storm = world.Span{From: l.Measured().UnixMilli(), To: l.End().UnixMilli()}
+		config.Storm, config.Twist = world.Span{From: l.Measured().UnixMilli(), To: l.End().UnixMilli()}, l.Twist
 	}
 	return mix.New(config)
 }
@@ -197,10 +201,11 @@ func (l *Load) Connections() int { return ceilDiv(l.Participants, l.Pack) }
 
 // Workers is how many worker processes each part has.
 func (l *Load) Workers() int {
+	workers := ceilDiv(l.Participants, l.Parts*min(ConnectionsPerProcess*l.Pack, sessionsPerWorker))
 	if l.Storm {
-		return ceilDiv(l.Participants, l.Parts*stormSeatsPerWorker)
+		return max(workers, ceilDiv(l.Keynote, l.Parts*stormSeatsPerWorker))
 	}
-	return ceilDiv(l.Participants, l.Parts*min(ConnectionsPerProcess*l.Pack, sessionsPerWorker))
+	return workers
 }
 
 // Seats returns the seats of one of the part's workers. The keynote is dealt out to all workers,

@@ -145,6 +145,9 @@ func (r *Result) printLoad(line printer, f *Figures) {
 	if l.Storm {
 		mix = fmt.Sprintf("real storm in a room that is %s old", l.Measured().Sub(l.KeynoteStart()))
 	}
+	if l.Twist != "" {
+		mix += ", with the twist " + string(l.Twist)
+	}
 	if l.Calls {
 		mix += " with calls for rooms"
 	}

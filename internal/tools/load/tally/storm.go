@@ -10,6 +10,9 @@ import (
 // AtOnce is the time within which a ticket's first answer must be right.
 const AtOnce = 2 * time.Second
 
+// AllTickets is the kind that every ticket is of.
+const AllTickets = "all"
+
 // Storm counts the tickets of a real storm. Each is one or more calls.
 type Storm struct {
 	// Online has the first answers of the tickets that count. LeftOut has those of the tickets that were asked
@@ -102,8 +105,11 @@ func (s *Storm) graded() int64 { return s.Online.total() - s.Online[Ungraded] }
 
 func (r *Result) printStorm(line printer, baseline *Result) {
 	s, f := &r.Storm, r.Storm.Figures()
+	slow := s.Waits(AllTickets).Spread().P99
+	slowest := s.Waits(AllTickets).atLeast(slow)
 	for _, kind := range slices.Sorted(maps.Keys(s.FirstWaits)) {
-		line("first answers", "%s: %s", kind, s.FirstWaits[kind].Spread())
+		waits := s.FirstWaits[kind]
+		line("first answers", "%s: %s; %d of the slowest %d", kind, waits.Spread(), waits.atLeast(slow), slowest)
 	}
 	s.Undecided.print(line, "undecided")
 	line("left out", "%.1f%% of %d tickets; first answers: %s", f.LeftOutPercent, s.Tickets(), s.LeftOut)

@@ -33,6 +33,16 @@ func (w *Waits) Merge(other Waits) {
 	}
 }
 
+// atLeast counts the waits of so many ms or more.
+func (w *Waits) atLeast(ms float64) (count int64) {
+	for _, bar := range w.histogram().Distribution() {
+		if float64(bar.To)/1000 >= ms {
+			count += bar.Count
+		}
+	}
+	return count
+}
+
 // MarshalText writes HdrHistogram's compressed form.
 func (w Waits) MarshalText() ([]byte, error) {
 	return w.histogram().Encode(hdrhistogram.V2CompressedEncodingCookieBase)

@@ -45,6 +45,7 @@ type Config struct {
 	KeynoteWaits bool
 	// Storm, if set, makes the keynote that of a real storm, whose faults and tickets come in this time. Its room has filled by then.
 	Storm world.Span
+	Twist Twist
 	// Prefix goes before every room's id, to keep runs on one cluster apart.
 	Prefix string
 	// Wide makes it the wide mix, and Relays, if set, is how many relays its rooms share.

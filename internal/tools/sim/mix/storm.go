@@ -27,6 +27,7 @@ type storm struct {
 	// during is the time of its incidents and tickets.
 	during    world.Span
 	shares    shares
+	twist     Twist
 	incidents []incident // in order of time
 }
 
@@ -39,8 +40,8 @@ type incident struct {
 }
 
 // brewStorm gives a keynote the relays, the stage and the faults of a real storm.
-func (r *Room) brewStorm(d *dice.Dice, during world.Span) {
-	s := &storm{room: r, during: during, shares: anyShares(d)}
+func (r *Room) brewStorm(d *dice.Dice, during world.Span, twist Twist) {
+	s := &storm{room: r, during: during, twist: twist, shares: anyShares(d)}
 	r.storm, r.kind, r.stage, r.current = s, "storm", stormSenders, s.shares.current
 	for i := range min(d.Int(fewestStormRelays, mostStormRelays), r.Size/viewersPerRelay) {
 		// The room's id keeps other rooms, which the faults do not reach, from vouching for the relay.

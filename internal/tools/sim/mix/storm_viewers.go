@@ -104,6 +104,7 @@ func (s *storm) visit(seat, nth int, stay world.Span) visit {
 	d := p.Key.Named("storm").Roll()
 	s.equip(d, p)
 	s.disturb(d, p)
+	s.twist.apply(p)
 	sessions := visit{p}
 	for _, incident := range s.incidents {
 		last := sessions[len(sessions)-1]
