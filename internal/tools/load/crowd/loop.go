@@ -297,7 +297,7 @@ func (l *loop) compose(k *link) []byte {
 		case greets:
 			message, s.resting = s.box.Hello(message, s.token, l.ms), 0
 		default:
-			message = s.box.Append(message, s.prompt(), l.ms)
+			message = s.box.Append(message, s.prompt() || s.vanishes(), l.ms)
 			if slice := l.tally.At(l.ms); slice != nil {
 				slice.Messages++
 			}
@@ -315,6 +315,10 @@ func (l *loop) compose(k *link) []byte {
 }
 
 func (s *session) prompt() bool { return s.Seat%promptEvery == 0 }
+
+// vanishes reports whether the session has made all its reports, and none says that it is the last.
+// It asks for its acks at once, since its connection should end now.
+func (s *session) vanishes() bool { return s.nextDue == never && s.stream.Person.Crashes }
 
 // read takes in what the server has sent on a link.
 func (l *loop) read(k *link) {
