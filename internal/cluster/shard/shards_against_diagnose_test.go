@@ -227,7 +227,8 @@ func (c *comparison) compareViews(k drawnTicket) {
 		func(d *query.Service) (any, error) { return d.Moment(c.Context(), k.room, at) },
 		func(d *query.Service) (any, error) { return d.AllEpisodes(c.Context(), k.room, k.span) },
 	} {
-		c.same(view, func() (any, error) { return ask(c.rig.service()) }, func() (any, error) { return ask(c.diagnose()) }, "extent", "present", "leaves", "left_at")
+		// A row's "missing" is its share of "expected".
+		c.same(view, func() (any, error) { return ask(c.rig.service()) }, func() (any, error) { return ask(c.diagnose()) }, "missing", "extent", "present", "leaves", "left_at")
 	}
 }
 
