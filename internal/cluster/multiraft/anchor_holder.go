@@ -23,17 +23,17 @@ func (g *Group) recordAnchor() {
 	}
 }
 
-// absentHolder returns the node that may hold the copy's anchor, is not present, and has not been named as stopped. It is 0 if there is none.
-func (g *Group) absentHolder(present map[placement.ReplicaID]testimony) placement.NodeID {
-	holder := placement.NodeID(g.state.AnchoredAt)
-	retired := g.want.On(holder) == 0
-	if retired || slices.Contains(g.anchoring.stopped, holder) {
+// absentHolder returns the peer that may hold the copy's anchor, is not present, and has not been named as stopped. It is 0 if there is none.
+func (g *Group) absentHolder(present map[placement.ReplicaID]testimony) placement.ReplicaID {
+	node := placement.NodeID(g.state.AnchoredAt)
+	if slices.Contains(g.anchoring.stopped, node) {
 		return 0
 	}
-	for id := range present {
-		if id.Node() == holder {
-			return 0
+	// The copy's own members count too, as its map may be older than they are.
+	for _, id := range g.others(g.members.all(), g.want.Replicas()) {
+		if _, here := present[id]; id.Node() == node && !here && !g.want.Retired(id) {
+			return id
 		}
 	}
-	return holder
+	return 0
 }

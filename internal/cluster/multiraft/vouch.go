@@ -157,7 +157,7 @@ func (g *Group) remedy() string {
 func (g *Group) vouchCommand() string {
 	command := "freezeframe member vouch " + g.node.addrOf(g.id)
 	if holder := g.absentHolder(g.present()); holder != 0 {
-		command += " --stopped " + g.node.addrOf(g.want.On(holder))
+		command += " --stopped " + g.node.addrOf(holder)
 	}
 	return command
 }
@@ -183,12 +183,12 @@ func (g *Group) Wait() Wait {
 	if g.unreadable() {
 		return Wait{Unreadable: true}
 	} else if g.stranded() {
-		return Wait{Long: true, Curable: true, Holder: g.absentHolder(nil)}
+		return Wait{Long: true, Curable: true, Holder: g.absentHolder(nil).Node()}
 	} else if !g.waitsForPeers() {
 		return Wait{}
 	}
 	a := g.audience()
-	return Wait{Long: g.ticks-g.recovery.since >= g.node.leaderless(), Curable: a.majority && !a.led, Lossy: g.state.Lossy && !a.whole, Holder: g.absentHolder(a.present)}
+	return Wait{Long: g.ticks-g.recovery.since >= g.node.leaderless(), Curable: a.majority && !a.led, Lossy: g.state.Lossy && !a.whole, Holder: g.absentHolder(a.present).Node()}
 }
 
 // MayForget reports whether a vouch could now give up what the group has committed, and whether the copy knows that it has lost data.
