@@ -25,7 +25,7 @@ What the proposal had right is that the record must be read after every vouch as
 
 ## After a vouch
 
-Before a vouch gives data up, its node tells the others, and all withhold those shards from agents and backups. Each repeats the list and its own log. The shards open once the list is known to be whole, or a majority has repeated logs that reach back to before the vouch. Otherwise `status` asks for `erase repeat`, with the logs or with the word that they are lost.
+Before a vouch gives data up, its node tells the others, and all withhold those shards from agents, backups and registrations. Each repeats the list and its own log. The shards open once the list is known to be whole, or a majority has repeated logs that reach back to before the vouch. Otherwise `status` asks for `erase repeat`, with the logs or with the word that they are lost.
 
 | option | why not, or why |
 | --- | --- |
@@ -35,9 +35,11 @@ Before a vouch gives data up, its node tells the others, and all withhold those 
 | gateways refuse | An edge that was cut off would serve before it had heard |
 | **the nodes that have the copies refuse** | Chosen. The erasure's own questions say what they are, and pass |
 
+At first I let registrations through, as reports are. But a later meeting under an erased id then shares its lanes with the erased one, which can only lose its names. That had been a matter of seconds, and could now last until the operator came. So registrations wait too.
+
 A node holds the shards of all its vouches until the last is settled. Otherwise a second vouch would be settled by a list that the first had cut short, or by the marks that an emptied node has written since.
 
-The cost falls on clusters that log to standard output, which is the default. After a vouch that gives up shard 0's data, they answer no ticket on those shards until one more command. A truthful vouch withholds nothing.
+The cost falls on clusters that log to standard output, which is the default. After a vouch that gives up shard 0's data, those shards answer no ticket and take no new session until one more command. A truthful vouch withholds nothing.
 
 ## The archive
 
@@ -73,3 +75,20 @@ The logs summed up a room of over 1,000, as a session takes about 60 bytes there
 Voiding every doubtful `left_at` would have taken five lines, and lost the twin's registration. A Bloom filter would be half the size, but cannot be cut into lines or merged, and errs far more often.
 
 A restore takes 16 MiB, so past two million fingerprints the old sum stands in. It also does for what 4.0.0 logged.
+
+These figures are for three nodes and one room of 500,000 sessions, all registered ahead. Each is from one run on a machine of 32 cores at a load of about 100, so the times say little. After the restore, 5,000 erased sessions and 5,000 new ones were given a `left_at`.
+
+| | 4.0.0 | now |
+| --- | --- | --- |
+| the erasure | 52 s | 38 s |
+| one node's audit log | 9 kB | 8.6 MB |
+| its longest line | 372 bytes | 5,987 bytes |
+| `init --restore` | 1.0 s | 9.6 s |
+| erased sessions stored again | 5,000 | 0 |
+| new sessions stored | 5,000 | 5,000 |
+
+A node writes those 8.6 MB again at each start, as it does the whole list. With all three nodes on three busy cores, the same erasure got "taking in more than it can save" for its whole two minutes, before it had listed anything. I did not try 4.0.0 there.
+
+## The upgrade
+
+Three processes of 4.0.0 were replaced one by one, and at each step a room was erased and registered again at every node. Until the cluster reached version 7, all three stored it again, as 4.0.0 does. From then on none did, and a reload worked at each. After a crash of all three, every room was as before. A restore of a backup by 4.0.0 then took the logs of both releases.

@@ -15,7 +15,7 @@ func newRepeatCommand(connect func() (*apiclient.Client, error)) *cobra.Command 
 	cmd := &cobra.Command{
 		Use:   "repeat",
 		Short: "Repeat the erasures that a vouch may have undone",
-		Long: `Repeat the erasures in the nodes' audit logs that the cluster has lost in a vouch, and let it answer tickets again.
+		Long: `Repeat the erasures in the nodes' audit logs that the cluster has lost in a vouch, and let it serve again.
 The nodes do that by themselves if a majority can read back their logs. Otherwise status asks for this command. It is safe to run again.`,
 		Example: "  freezeframe erase repeat --erasures a.audit.jsonl,b.audit.jsonl",
 		Args:    cobra.NoArgs,
@@ -25,7 +25,7 @@ The nodes do that by themselves if a majority can read back their logs. Otherwis
 	cmd.Flags().Var((*items)(&logs), "erasures", "the audit `logs` of a majority of the nodes, from before the vouch")
 	// Ends the wait without the logs. Off, as what only the lost disks had erased is then served again.
 	// Turn it on only if nothing has been erased lately, or the logs are lost. See journal/bugs/vouch-undoes-erasure.md.
-	cmd.Flags().BoolVar(&noErasures, "no-erasures", false, "answer tickets again, with whatever the vouch has brought back")
+	cmd.Flags().BoolVar(&noErasures, "no-erasures", false, "serve again, with whatever the vouch has brought back")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		request := map[string]any{"no_erasures": noErasures}
 		if hasLogs := len(logs) > 0; hasLogs == noErasures {

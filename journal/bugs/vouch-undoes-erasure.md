@@ -28,4 +28,4 @@ The remedy above guessed that the vouched node's log would do, and served meanwh
 
 **Tests.** `TestAnErasureOutlivesBothCopiesWhoseAuditLogsArePipes` and `TestAnOperatorCanSayThatTheLogsAreLostToo`. Their rig now asks for the room every millisecond during the vouches.
 
-**What is left.** Registrations are not held, so a later meeting that begins before the repeat leaves the erased one with all but its names. After a false vouch, in which no node knows of a loss, nothing is withheld, and the node only repeats its own log.
+**What is left.** After a false vouch, in which no node knows of a loss, nothing is withheld, and the node only repeats its own log. `erase repeat` takes the others' logs then too.

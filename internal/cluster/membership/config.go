@@ -42,6 +42,8 @@ type Config struct {
 	Shards int
 	// BeforeRestore is called before the node is given its shards of a backup, and may refuse them.
 	BeforeRestore func(Needs) error
+	// BeforeProposal, if set, may refuse a command on its way to a group. It must not wait.
+	BeforeProposal func(group uint32, command []byte) error
 	// BeforeVouch, if set, is called before a vouch that could give up commands, and may refuse it.
 	// It is given the groups of which the node is known to have lost some.
 	BeforeVouch func(ctx context.Context, lossy []uint32) error

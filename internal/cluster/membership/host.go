@@ -223,11 +223,15 @@ func (h *Host) Submit(shard uint32, command []byte, fsync multiraft.Fsync, answe
 
 func (h *Host) serveProposals(fsync multiraft.Fsync) rpc.InlineHandler {
 	return func(body []byte, answer func([]byte, error)) {
-		if shard, command, err := h.route.SplitProposal(body); err != nil {
-			answer(nil, err)
-		} else {
-			h.Submit(shard, command, fsync, answer)
+		shard, command, err := h.route.SplitProposal(body)
+		if err == nil && h.config.BeforeProposal != nil {
+			err = h.config.BeforeProposal(shard, command)
 		}
+		if err != nil {
+			answer(nil, err)
+			return
+		}
+		h.Submit(shard, command, fsync, answer)
 	}
 }
 

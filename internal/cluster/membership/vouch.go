@@ -73,8 +73,10 @@ func (h *Host) beforeVouch(ctx context.Context, acceptLoss bool) error {
 	for number, g := range h.node.Groups() {
 		may, lost := g.MayForget()
 		forgets = forgets || may
-		// While an absent node may hold what was lost, only --accept-loss gives it up.
-		if lost && (acceptLoss || !g.Wait().Lossy) {
+		// While an absent node or a failing disk may hold what is missing, only --accept-loss gives it up.
+		wait := g.Wait()
+		mayComeBack := wait.Lossy || wait.Unreadable
+		if lost && (acceptLoss || !mayComeBack) {
 			lossy = append(lossy, number)
 		}
 	}

@@ -22,7 +22,7 @@ import (
 // A vouch can leave a shard with a copy that has missed erasures. So it is treated as a restore is: the shard shows nothing
 // until the erasures have been repeated, from records that are sure to have them all.
 //
-// Before a vouch gives data up, its node tells the others, and each then withholds those shards from agents. Each repeats the
+// Before a vouch gives data up, its node tells the others, and each then withholds those shards from agents and registrations. Each repeats the
 // list's recent erasures, and those that only its own audit log has. The vouch is settled as soon as one of these holds:
 //
 //   - The shard with the list has lost nothing, and some node has repeated the list.
@@ -41,7 +41,7 @@ const (
 
 var (
 	errRepeating = apierr.New(apierr.Unavailable, "the erasures that a vouch may have undone are being repeated, which needs every shard")
-	errNeedsLogs = apierr.New(apierr.Unavailable, "a vouch may have undone erasures, and too few nodes can read back their audit logs, so tickets wait. "+
+	errNeedsLogs = apierr.New(apierr.Unavailable, "a vouch may have undone erasures, and too few nodes can read back their audit logs, so tickets and registrations wait. "+
 		"Collect those of a majority from before the vouch, and run: freezeframe erase repeat --erasures LOG,LOG")
 )
 
@@ -86,7 +86,7 @@ type Mender struct {
 type Vouches struct {
 	path   string
 	mender atomic.Pointer[Mender]
-	// withheld is read for every question, so it takes no lock.
+	// withheld is read for every question and registration, so it takes no lock.
 	withheld atomic.Pointer[[]uint32]
 
 	mu      sync.Mutex
@@ -276,7 +276,7 @@ func (e *Eraser) SettleVouches(ctx context.Context, logs *Statements) error {
 	return e.Vouches.update(open, func(d *duty) { d.Settled = true })
 }
 
-// Withheld says why agents may not read a shard, if they may not.
+// Withheld says why a shard may neither be read nor take registrations, if that is so.
 func (v *Vouches) Withheld(shard uint32) error {
 	if !slices.Contains(*v.withheld.Load(), shard) {
 		return nil

@@ -6,6 +6,7 @@ import (
 
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/rpc"
+	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/server/erasure"
 )
 
@@ -44,4 +45,15 @@ func (n *Node) beforeVouch(config *Config) func(context.Context, []uint32) error
 		shards := slices.DeleteFunc(slices.Clone(lossy), func(group uint32) bool { return group == placement.Directory })
 		return n.vouches.Begin(ctx, config.Now(), shards)
 	}
+}
+
+// holdRegistrations keeps them from a shard that may have erased rooms again. A later meeting could not be parted from such a room.
+func (n *Node) holdRegistrations(group uint32, entry []byte) error {
+	if len(entry) < 2 {
+		return nil
+	}
+	if kind := command.Kind(entry[1]); kind != command.KindAssign && kind != command.KindAssigns {
+		return nil
+	}
+	return n.vouches.Withheld(group)
 }

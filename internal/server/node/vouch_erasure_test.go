@@ -93,6 +93,10 @@ func (c *cluster) expectWaitForLogs() {
 				_, err := n.Router.Stays(ctx, &scan.StaysQuestion{Participant: "u-1", Span: clock.Always, Limit: 10})
 				return err
 			},
+			"a registration of the next meeting": func() error {
+				_, err := n.Router.Register(ctx, "7731", []report.Session{{ID: "next", Participant: "u-next"}})
+				return err
+			},
 			"an export": func() error { return n.Router.Export(ctx, "7731", clock.Always, io.Discard) },
 			"a backup":  func() error { return n.Router.Backup(ctx, io.Discard) },
 		} {
