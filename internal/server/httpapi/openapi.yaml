@@ -1129,7 +1129,12 @@ components:
       items:
         type: object
         required: [participant]
-        properties: {participant: {type: string}, name: {type: string}, role: {$ref: "#/components/schemas/Role"}}
+        properties:
+          participant: {type: string}
+          name: {type: string}
+          role: {$ref: "#/components/schemas/Role"}
+          last_seen: {type: integer, format: int64, description: "The end of their latest stay that the ticket's search met, in Unix ms."}
+          room: {type: string, description: "That stay's room, if the ticket names none."}
     Session:
       description: |
         One participant's stay in one room. A rejoin or a second device is a new session, and `session` is unique in its room.
