@@ -8,8 +8,10 @@ import (
 	"example.com/freezeframe/internal/cluster/hub"
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/cluster/shard/tombstone"
 	"example.com/freezeframe/internal/cluster/waking"
 	"example.com/freezeframe/internal/cluster/wayin"
+	"example.com/freezeframe/internal/lib/cborenc"
 )
 
 // Edges face the internet. One that is taken over can do what a backend and an agent can, but cannot erase, back up, or steer the cluster.
@@ -24,5 +26,16 @@ func edgeMay(method string, body []byte) bool {
 		return slices.Contains(edgeMethods, method)
 	}
 	group, entry := dispatch.Proposed(body)
-	return group != placement.Directory && len(entry) >= 2 && slices.Contains(edgeCommands, command.Kind(entry[1]))
+	if group == placement.Directory || len(entry) < 2 {
+		return false
+	}
+	kind := command.Kind(entry[1])
+	return slices.Contains(edgeCommands, kind) || kind == command.KindErase && onlyBuries(entry[2:])
+}
+
+// onlyBuries reports whether a command.Erase removes nothing, and only leaves some sessions' tombstones.
+// A registration sends one if an erasure has come between the room's home and a further lane.
+func onlyBuries(body []byte) bool {
+	var c command.Erase
+	return cborenc.Unmarshal(body, &c) == nil && len(c.Sessions) > 0 && tombstone.AreSingle(c.Sessions)
 }

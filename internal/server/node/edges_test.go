@@ -10,7 +10,10 @@ import (
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/rpc"
 	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/cluster/shard/tombstone"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/cborenc"
+	"example.com/freezeframe/report"
 )
 
 func TestAnEdgesSecretGivesNoOperatorsRights(t *testing.T) {
@@ -36,6 +39,9 @@ func TestAnEdgesSecretGivesNoOperatorsRights(t *testing.T) {
 	proposal := func(group uint32, kind command.Kind) []byte {
 		return append(binary.LittleEndian.AppendUint32(make([]byte, 8), group), command.Version, byte(kind))
 	}
+	erase := func(sessions ...command.ErasedSession) []byte {
+		return append(proposal(1, command.KindErase), cborenc.Marshal(&command.Erase{Lane: command.LaneName{Room: "7731"}, Sessions: sessions})...)
+	}
 	node, edge := listen(secret).Addr(), dial(limited)
 	for _, test := range []struct {
 		method  string
@@ -45,6 +51,9 @@ func TestAnEdgesSecretGivesNoOperatorsRights(t *testing.T) {
 		{dispatch.MethodPoll, nil, true},
 		{dispatch.MethodPropose, proposal(1, command.KindDelivery), true},
 		{dispatch.MethodPropose, proposal(1, command.KindErase), false},
+		{dispatch.MethodPropose, erase(), false},
+		{dispatch.MethodPropose, erase(command.ErasedSession{Hash: []byte("a crowd!")}), false},
+		{dispatch.MethodPropose, erase(tombstone.Describe("7731", &report.Session{ID: "overtaken"}, 1)), true},
 		{dispatch.MethodPropose, proposal(1, command.KindTick), false},
 		{dispatch.MethodPropose, proposal(1, command.KindSettings), false},
 		{dispatch.MethodPropose, proposal(placement.Directory, command.KindDelivery), false},

@@ -61,6 +61,11 @@ func Describe(room string, s *report.Session, since int64) command.ErasedSession
 	return command.ErasedSession{Hash: []byte(sessionHash(room, s)), Since: since, JoinedAt: s.JoinedAt}
 }
 
+// AreSingle reports whether each entry names one session, as those from Describe do.
+func AreSingle(sessions []command.ErasedSession) bool {
+	return !slices.ContainsFunc(sessions, func(e command.ErasedSession) bool { return len(e.Hash) != 3*partBytes })
+}
+
 // BurySessions notes, on their room's home shard, the sessions that an erasure has met.
 //
 // A repeat may leave joined_at out, so each is kept under none. One that was registered ahead is also kept under
