@@ -115,7 +115,7 @@ func printOtherTimes(out io.Writer, others *verdict.OtherTimes) {
 func explain(refused *apierr.Error) error {
 	lines := []string{printable(refused.Message)}
 	for _, person := range append(refused.Candidates, refused.Suggestions...) {
-		lines = append(lines, printable(fmt.Sprintf("  --participant %q  %s", person.Participant, person.Name)))
+		lines = append(lines, printable(fmt.Sprintf("  --participant %q  %s%s", person.Participant, person.Name, lastSeen(person))))
 	}
 	if len(refused.Choices) > 0 {
 		lines = append(lines, "Each of these lines is a ticket to ask:")
@@ -124,6 +124,18 @@ func explain(refused *apierr.Error) error {
 		lines = append(lines, "  "+printable(choice.Line()))
 	}
 	return errors.New(strings.Join(lines, "\n"))
+}
+
+// lastSeen returns the words that tell a person from their namesakes, if the refusal has any.
+func lastSeen(person apierr.Candidate) string {
+	if person.LastSeen == 0 {
+		return ""
+	}
+	words := ", last seen " + time.UnixMilli(person.LastSeen).Format("Mon 2 Jan 15:04 MST")
+	if person.Room != "" {
+		words += " in room " + person.Room
+	}
+	return words
 }
 
 // printable keeps a participant's name from steering the terminal.

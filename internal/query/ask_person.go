@@ -146,9 +146,7 @@ func suggest(ctx context.Context, room Room, r *ticketparse.Split, times *ticket
 	}
 	if present := times.Present(gather(answer.People)); len(suggestions) <= len(mentioned) && len(present) <= ticketparse.MaxCandidates {
 		for _, c := range ticketparse.Candidates(present) {
-			if !slices.Contains(refused.Suggestions, c) {
-				refused.Suggestions = append(refused.Suggestions, c)
-			}
+			ticketparse.AddSuggestion(refused, c)
 		}
 	}
 	return refused

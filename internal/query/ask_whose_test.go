@@ -122,3 +122,13 @@ func TestAQuestionOnAQuotedNameOffersThatPersonFirst(t *testing.T) {
 		t.Errorf("once she is chosen, it gets %v, %v", r, err)
 	}
 }
+
+func TestNamesakesAreOfferedWithTheirLatestStays(t *testing.T) {
+	t.Parallel()
+	_, err := twoEvenings(t, "kate | Kate Wilson", "other | Kate Wilson").Ask(t.Context(), "Kate Wilson, yesterday 20:14", "", query.Options{})
+	offered := apierr.From(err).Candidates
+	left := mustTime(t, "2027-01-07T20:25")
+	if len(offered) != 2 || offered[0].Room != "3400" || !time.UnixMilli(offered[0].LastSeen).Truncate(time.Minute).Equal(left) {
+		t.Errorf("it gets %v, with %+v", err, offered)
+	}
+}

@@ -167,7 +167,7 @@ func TestTheLanesDoNotDecideWhichOfABystandersNamesakesAreJudged(t *testing.T) {
 	}
 	p.hold(daysAgo(1, 20), "u-100", people...)
 	p.comeToRest()
-	got := p.agreed("Customer Zelda Silva reports a freeze in room keynote yesterday at 20:14 while Anna was speaking", "")
+	got := p.agreed("My video froze in room keynote yesterday at 20:14 while Anna was speaking. Thanks, Zelda Silva", "")
 	if !strings.Contains(got, "also names somebody who had one") {
 		t.Errorf("the ticket gets %s", got)
 	}
@@ -178,7 +178,7 @@ func TestThousandsOfABystandersNamesakesDoNotHideTheComplainant(t *testing.T) {
 	p.fill(daysAgo(1, 20), 5000, "Anna Berg")
 	p.hold(daysAgo(1, 20), "zelda", attendee("zelda", "Zelda Silva"), attendee("u-1", "Bob"), attendee("u-2", "Cleo"))
 	p.comeToRest()
-	got := p.agreed("Customer Zelda reports a freeze in room keynote yesterday at 20:14 while Anna was speaking", "")
+	got := p.agreed("My video froze in room keynote yesterday at 20:14 while Anna was speaking. Thanks, Zelda", "")
 	if !strings.HasPrefix(got, "viewer: Zelda") {
 		t.Errorf("the ticket gets %s", got)
 	}

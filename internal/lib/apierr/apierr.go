@@ -34,6 +34,9 @@ type Candidate struct {
 	Participant string `json:"participant"`
 	Name        string `json:"name,omitzero"`
 	Role        string `json:"role,omitzero"`
+	// LastSeen, in Unix ms, is the end of their latest stay that the ticket's search met. Room is that stay's, if the ticket names none.
+	LastSeen int64  `json:"last_seen,omitzero"`
+	Room     string `json:"room,omitzero"`
 }
 
 // Choice is one thing that a ticket may mean, in the terms of an exact question.

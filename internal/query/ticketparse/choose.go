@@ -74,7 +74,7 @@ func (r *Split) Choose(people []Person, t *Times) (*Readings, error) {
 	if other := slices.IndexFunc(people, func(p Person) bool { return p.Fit.Words != people[0].Fit.Words }); other >= 0 {
 		err := apierr.New(apierr.Ambiguous, "The ticket names %s and %s, and either may have had the trouble. Choose one.", people[0].label(), people[other].label())
 		for _, p := range people[:min(len(people), MaxCandidates)] {
-			err.Candidates = append(err.Candidates, p.Candidate)
+			err.Candidates = append(err.Candidates, p.offered())
 		}
 		return nil, err
 	}
@@ -120,7 +120,7 @@ func (r *Split) confirm(p *Person) error {
 		return nil
 	}
 	others := Candidates(keep(p.company, func(other *Person) bool { return other.Participant != p.Participant }))
-	err.Candidates = append([]apierr.Candidate{p.Candidate}, others[:min(len(others), MaxCandidates-1)]...)
+	err.Candidates = append([]apierr.Candidate{p.offered()}, others[:min(len(others), MaxCandidates-1)]...)
 	return err
 }
 
@@ -153,12 +153,30 @@ func (r *Split) inRoom() string {
 func Candidates(people []Person) []apierr.Candidate {
 	candidates := make([]apierr.Candidate, len(people))
 	for i, p := range people {
-		candidates[i] = p.Candidate
+		candidates[i] = p.offered()
 	}
 	slices.SortFunc(candidates, func(a, b apierr.Candidate) int {
 		return cmp.Or(strings.Compare(a.Name, b.Name), strings.Compare(a.Participant, b.Participant))
 	})
 	return candidates[:min(len(candidates), MaxCandidates)]
+}
+
+// offered returns the person with their latest stay, by which an agent tells namesakes apart.
+func (p *Person) offered() apierr.Candidate {
+	c := p.Candidate
+	for _, stay := range p.Stays {
+		if stay.To > c.LastSeen {
+			c.LastSeen, c.Room = stay.To, stay.Room
+		}
+	}
+	return c
+}
+
+// AddSuggestion adds a person to a refusal's suggestions, unless it has them.
+func AddSuggestion(refused *apierr.Error, c apierr.Candidate) {
+	if !slices.ContainsFunc(refused.Suggestions, func(known apierr.Candidate) bool { return known.Participant == c.Participant }) {
+		refused.Suggestions = append(refused.Suggestions, c)
+	}
 }
 
 // Sought returns the words that seem to be the complainant's name, if any do.
@@ -191,8 +209,8 @@ func (r *Split) Unknown(mentioned []Person, suggestions []apierr.Candidate) *api
 		err = apierr.New(apierr.Invalid, "The ticket names no person. Give a name or a participant id, %s.", example)
 	}
 	for _, c := range append(suggestions, Candidates(mentioned)...) {
-		if !slices.Contains(err.Suggestions, c) && len(err.Suggestions) < MaxCandidates {
-			err.Suggestions = append(err.Suggestions, c)
+		if len(err.Suggestions) < MaxCandidates {
+			AddSuggestion(err, c)
 		}
 	}
 	return err
