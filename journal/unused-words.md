@@ -87,4 +87,4 @@ Coarser places were tried first. Any word beyond a plain complaint in the time's
 ## What is left
 
 [A later fix](bugs/plain-tickets-asked-back.md) left 45 of the 48. Many of them tell of a second event in words that are each known, as in "I finally got the picture again at 20:30". The tests allow no more questions of the fresh sets.
-`TestATicketOfSomebodyWithNoEpisodeIsNotMisread` is expected to fail.
+[The next design](whose-ticket.md) left 39, and has each answer list the person's other episodes.

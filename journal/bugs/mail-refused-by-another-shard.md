@@ -6,10 +6,10 @@
 
 **Cause.** [Every word that may be another room's id](second-room-or-day.md) is looked up, and "the video" is such a word. Each belongs to some shard, and one without a majority refused the ticket.
 
-**Fix.** Any copy that is left of such a shard can say that it has no room with that id. If it does have one, the mail is still refused, as it may mean that room.
+**The first fix, since [undone](stale-copy-drops-room.md).** Any copy that was left of such a shard could say that it had no room with that id. Four mails in five have no such word to look up, and are still answered.
 
-**Test.** `TestALostShardRefusesAMailOnlyIfItMentionsOneOfItsRooms` in `test/cluster`.
+**Test.** `TestALostShardRefusesAMailOnlyIfItMayNameOneOfItsRooms` in `test/cluster`.
 
-**Cost.** A copy that is behind may not know of a new room. The mail then gets the exact verdict on the room that it names, where it might have been asked back.
+**Why it was undone.** A copy that is behind may not know of a new room, and the mail then got the verdict on another.
 
 **What is left.** A mail is told "no episode" only after a search of the person's other rooms, and that needs every shard. I kept that refusal, as the trouble may have been in a room that is out of reach. The short form needs no search.

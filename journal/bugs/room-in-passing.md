@@ -6,6 +6,6 @@
 
 **Cause.** A word after "room" may be a room's id, so it is looked up, and its shard had no majority.
 
-**Not fixed.** "I was in meeting room Apollo" has the same form. A surviving copy that is behind holds the same whether such a word is no room or a new one, and trusting it [gave a final verdict on the wrong room](stale-copy-drops-room.md). Of the two, the refusal is kept. The short form of the ticket is answered.
+**A limit, which P48 accepts.** "I was in meeting room Apollo" has the same form. A surviving copy that is behind holds the same whether such a word is no room or a new one, and trusting it [gave a final verdict on the wrong room](stale-copy-drops-room.md). Of the two, the refusal is kept. The short form of the ticket is answered.
 
-**Test.** `TestAWordThatFollowsRoomInPassingNeedsNoLookUp` is expected to fail.
+**Test.** `TestAMailIsRefusedIfAndOnlyIfItMayNameARoomThatIsOutOfReach` holds it: the mail is refused if that word's shard is out of reach, and answered if another is.

@@ -6,12 +6,12 @@
 
 **Cause.** Any surviving copy could say that a word is no room.
 
-**Fix.** It may no longer say so of an id that differs from the named room's only in its digits, or that the mail itself calls a room. Such a mail gets 503 again.
+**The first fix** forbade that only for an id that differs from the named room's in its digits, or that the mail calls a room. A new room was still overlooked in "See form12". The copy holds the same whether `form12` is no room or one that began after its last entry, and it cannot know that it is behind.
 
-**Tests.** `TestACopyThatMayBeBehindRulesOutNoIDLikeTheNamedRooms` and `TestACopyThatMayBeBehindRulesOutNoIDThatTheMailCallsARoom` in `internal/query`.
+**Fix.** Only a shard's majority rules out a word. A mail that may name a room on a shard without one gets 503, which P48 now accepts. The comparison of ids' forms is gone.
 
-**Cost.** Where rooms are numbered, a mail with another number is refused if that number's shard is down.
+**Cost.** Of the test data's 3,100 or so tickets that call something a room, 2,525 have no other word to look up. The others are refused if such a word's shard is down. Most of those words are names such as Jean-Luc, and nouns such as "class".
 
-**What failed, or is left.** A new room is still overlooked in that state if its id has another form and nothing calls it a room, as in "See form12": `TestACopyThatMayBeBehindRulesOutNoIDOfAnotherForm` is expected to fail. The copy holds the same whether `form12` is no room or one that began after its last entry, and it cannot know that it is behind. `TestALostShardRefusesAMailOnlyIfItMentionsOneOfItsRooms` demands an answer in the first case.
+**Not chosen.** A surviving copy could still have ruled out common nouns. But "the standup" can be a room, and a refusal costs only time.
 
-I counted what it would cost to trust no such copy on any word that looks like an id. Of the test data's 2,431 tickets that name a room, 354 could then be refused, against 218 that have a second id of the same form. Most of those words are names such as Jean-Luc, people's ids and files.
+**Tests.** `TestAMailIsRefusedIfAndOnlyIfItMayNameARoomThatIsOutOfReach` in `internal/query`, and `TestALostShardRefusesAMailOnlyIfItMayNameOneOfItsRooms` in `test/cluster`.
