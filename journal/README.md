@@ -16,8 +16,9 @@ For a first reading, take [rules](rules.md), [watermarks](watermarks.md), [ticke
 | release 2.0.0 | `8c148cd` |
 | release 3.0.0 | `0b09cac` |
 | release 3.1.0 | `9c8fdc42` |
+| release 4.0.0 | `696cfdd0` |
 
-The commits after those make release 4.0.0.
+The commits after those make release 5.0.0.
 
 A commit that is marked † is not in the repository. All of those are steps of the work just after 2.0.0, which the history holds as the one commit `28747115`.
 Their figures cannot be measured again on the very same code.
@@ -159,6 +160,7 @@ Their figures cannot be measured again on the very same code.
 - [erasure](erasure.md): How erased and expired data is kept from coming back. *Partly superseded by [numbered-erasures](numbered-erasures.md).*
 - [numbered-erasures](numbered-erasures.md): Erasures are numbered, and a restore repeats them before it serves.
 - [Tombstones that name sessions](session-tombstones.md).
+- [erased-data-returns](erased-data-returns.md): Four ways in which erased data returned were closed one by one, and why no ledger was built.
 
 ## Deployment and upgrades
 
