@@ -104,6 +104,7 @@ Their figures cannot be measured again on the very same code.
 - [weighing-readings](weighing-readings.md): Each reading of a text is weighed against the person's episodes.
 - [desk](desk.md): A help desk gets one private note for each ticket.
 - [What a reading leaves unused](unused-words.md).
+- [whose-ticket](whose-ticket.md): Ask unless the writer's own words name one person, and list the episodes at other times.
 
 ## Incidents, timelines and the console
 
@@ -198,3 +199,4 @@ Their figures cannot be measured again on the very same code.
 - [targets-4.0.0](targets-4.0.0.md): Each target of 4.0.0 for cost and scale, with its figure and what stops it.
 - [What the fixes of bugs after `427a993f` cost](cost-of-the-bug-fixes.md).
 - [Digests in a room of over 100,000](digests-in-a-large-room.md).
+- [real-storm](real-storm.md): The benchmark's real storm, with viewers who all differ and callers who poll.
