@@ -468,10 +468,10 @@ paths:
       operationId: episodes
       summary: The room's shared episodes
       description: |
-        These are the faults of senders and relays, and `inconclusive` ones that may be theirs. At most the 64 costliest of each 15 minutes are listed.
+        These are the faults of senders and relays, and `inconclusive` ones that may be theirs. Each is what somebody's ticket on that time says, with that verdict's sentence and counts.
 
-        An episode is first judged by its audience's counts. If those leave it in doubt, the tickets of the first three viewers who were hit decide, for up to eight episodes in one search.
-        An episode can therefore be surer than one viewer's ticket. A brief or mild loss that the average viewer does not notice may have tickets and no episode.
+        The tickets of a few people are heard for each group that lost the same senders at the same time on one relay, and up to 128 for each 15 minutes.
+        In a room that is too large to be counted session by session, a loss that few shared may have tickets and no episode.
       parameters:
         - {$ref: "#/components/parameters/room"}
         - {$ref: "#/components/parameters/optionalFrom"}
@@ -1293,6 +1293,7 @@ components:
             expected: {type: integer, description: The reports and an estimate of those still owed.}
             episodes: {type: array, items: {allOf: [{$ref: "#/components/schemas/SharedEpisode"}, {$ref: "#/components/schemas/Cost"}]}}
             unshared: {$ref: "#/components/schemas/Cost"}
+            estimated: {type: boolean, description: Too many sessions were in trouble to read the reports of each. Some are taken to have lost what others with the same signs did.}
             other_rooms_missing: {type: boolean}
             tags:
               type: array
