@@ -6,14 +6,10 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/lane/clock"
-	"example.com/freezeframe/internal/lib/knownbug"
 )
 
 // Six calls are on a relay that fails for 8 s, and a seventh joins in the last of those.
 func TestACallThatJoinsAsAFaultEndsIsAmongTheAffected(t *testing.T) {
-	if knownbug.Expect(t, "12 people are listed") {
-		return
-	}
 	rooms := recorded(t, "joins-as-a-fault-ends")
 	fault := orPanic(rooms.Incidents(t.Context(), &incident.Filter{Span: clock.Always, Limit: math.MaxInt}))[0]
 	listed := 0

@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/cohort"
+	"example.com/freezeframe/internal/diagnosis/fault"
 	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
-	"example.com/freezeframe/internal/diagnosis/timeline"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/summary"
@@ -30,20 +30,20 @@ type roomSearch struct {
 }
 
 // ownRooms says in a fault whom an incident blames, and returns in order the rooms that the incident is about.
-func (s *roomSearch) ownRooms(ctx context.Context, i *incident.Incident, fault *timeline.Fault) ([]string, error) {
+func (s *roomSearch) ownRooms(ctx context.Context, i *incident.Incident, blamed *fault.Fault) ([]string, error) {
 	switch {
 	case i.Side == verdict.Sender:
-		fault.Senders = []string{i.Culprit}
+		blamed.Senders = []string{i.Culprit}
 		return []string{i.Room}, nil
 	case i.Tag != "":
-		fault.Tag, fault.Value, fault.Inbound = i.Tag, i.Value, i.Cause == verdict.Downlink || i.Cause == verdict.Device
-		if err := s.addRoomsOn(ctx, cohort.IDOf(i.Tag, i.Value).AsRelay(), fault.Span); err != nil {
+		blamed.Tag, blamed.Value, blamed.Inbound = i.Tag, i.Value, i.Cause == verdict.Downlink || i.Cause == verdict.Device
+		if err := s.addRoomsOn(ctx, cohort.IDOf(i.Tag, i.Value).AsRelay(), blamed.Span); err != nil {
 			return nil, err
 		}
 		return s.RoomsHit(ctx, i)
 	}
-	fault.Relay = i.Culprit
-	err := s.addRoomsOn(ctx, fault.Relay, fault.Span.Widen(incident.LullMs, 0))
+	blamed.Relay = i.Culprit
+	err := s.addRoomsOn(ctx, blamed.Relay, blamed.Span.Widen(incident.LullMs, 0))
 	return slices.Sorted(maps.Keys(s.rooms)), err
 }
 
@@ -58,13 +58,13 @@ func (s *roomSearch) addRoomsOn(ctx context.Context, relay string, span clock.Sp
 }
 
 // addVoteless adds the rooms in which a fault may have reached somebody who cast no vote: one who only sent, or whose reports were long.
-func (s *roomSearch) addVoteless(ctx context.Context, fault *timeline.Fault) error {
+func (s *roomSearch) addVoteless(ctx context.Context, blamed *fault.Fault) error {
 	relay := relayvote.Voteless
-	if fault.Relay != "" {
-		relay = relayvote.VotelessOn(fault.Relay)
+	if blamed.Relay != "" {
+		relay = relayvote.VotelessOn(blamed.Relay)
 	}
 	// A report is counted in the middle of its interval.
-	return s.addRoomsOn(ctx, relay, fault.Span.Widen(summary.LongestMs/2, summary.LongestMs/2))
+	return s.addRoomsOn(ctx, relay, blamed.Span.Widen(summary.LongestMs/2, summary.LongestMs/2))
 }
 
 // addAudiences adds rooms in which most viewers had trouble during a fault. That finds the audiences of a cohort's members

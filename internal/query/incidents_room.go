@@ -12,13 +12,12 @@ import (
 	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
-	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/report"
 )
 
 const (
-	// Of the first listedWitnesses of a sender's fault, the reports of readWitnesses who were hit are read for signs of it.
-	listedWitnesses, readWitnesses = 100, 24
+	// Of the witnesses whom a ticket lists for a sender's fault, the reports of readWitnesses who were hit are read for signs of it.
+	readWitnesses = 24
 	// bookedAfter a fault's end, in ms, its freezes have been booked.
 	bookedAfter = 10_000
 	// saidOffWithin is a little more than a shard allows, so that no silence counts here which a shard passed over.
@@ -68,13 +67,8 @@ func (q *inquest) sharedIn(ctx context.Context, c incident.Case) ([]verdict.Shar
 	if err != nil {
 		return nil, nil, clock.Span{}, err
 	}
-	room := heeding(ctx, rounds(func(question *scan.Question) (*scan.Answer, error) {
-		if c == q.of && question.Windows != nil {
-			return q.askNotingWitnesses(ctx, h, question)
-		}
-		return h.ask(ctx, question)
-	}))
-	episodes, err := rules.SharedEpisodesAmong(h.others, room, h.span)
+	room := heeding(ctx, rounds(func(question *scan.Question) (*scan.Answer, error) { return h.ask(ctx, question) }))
+	heard, err := rules.Inquiry{Room: room, Span: h.span, Others: h.others}.HearCounted()
 	if err := q.forgive(err); err != nil {
 		return nil, nil, clock.Span{}, err
 	}
@@ -82,7 +76,13 @@ func (q *inquest) sharedIn(ctx context.Context, c incident.Case) ([]verdict.Shar
 		return nil, nil, clock.Span{}, h.others.gap
 	}
 	q.restOn(h)
-	return episodes, room, h.span, nil
+	for i := range heard {
+		if c == q.of && heard[i].Side == verdict.Sender {
+			q.noteHit(heard[i].Culprit, heard[i].Witnesses)
+		}
+	}
+	found := rules.FaultsIn(heard)
+	return found.Episodes(), room, h.span, nil
 }
 
 // roomParts returns those of the faults in a room's slice that are wanted.
@@ -100,30 +100,9 @@ func (q *inquest) roomParts(ctx context.Context, c incident.Case, wanted func(in
 	return append(parts, slices.DeleteFunc(incident.Sequels(c, lost, episodes), unwanted)...), q.forgive(err)
 }
 
-// askNotingWitnesses has a round's probes list some of their witnesses too.
-func (q *inquest) askNotingWitnesses(ctx context.Context, h *hearing, question *scan.Question) (*scan.Answer, error) {
-	windows := *question.Windows
-	windows.Probes, question.Windows = slices.Clone(windows.Probes), &windows
-	for i := range windows.Probes {
-		windows.Probes[i].Witnesses = listedWitnesses
-	}
-	answer, err := h.ask(ctx, question)
-	if err != nil || answer.Windows == nil {
-		return answer, err
-	}
-	for i, probe := range windows.Probes {
-		for _, sender := range probe.Named {
-			if slices.ContainsFunc(probe.Streams, func(s window.Probed) bool { return s.Lost && s.From == sender }) {
-				q.noteHit(sender, answer.Windows.Probes[i].Witnesses)
-			}
-		}
-	}
-	return answer, nil
-}
-
 func (q *inquest) noteHit(sender string, witnesses []verdict.Witness) {
 	for _, w := range witnesses {
-		if w.Affected && len(q.hit[sender]) < readWitnesses && !slices.Contains(q.hit[sender], w) {
+		if w.Affected && !w.OtherRoom && len(q.hit[sender]) < readWitnesses && !slices.Contains(q.hit[sender], w) {
 			q.hit[sender] = append(q.hit[sender], w)
 		}
 	}

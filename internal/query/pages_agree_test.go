@@ -12,7 +12,6 @@ import (
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/query"
-	"example.com/freezeframe/internal/query/offline"
 	"example.com/freezeframe/internal/tools/sim/scenario"
 	"example.com/freezeframe/internal/tools/sim/world"
 )
@@ -40,15 +39,7 @@ func orPanic[T any](v T, err error) T {
 }
 
 func pagesOf(t *testing.T, sc *scenario.Scenario) pages {
-	rooms := offline.New(offline.Options{})
-	for _, room := range sc.Rooms() {
-		for _, p := range room.People {
-			orPanic(0, rooms.AddSession(room.Room.ID, &p.Session))
-			for r := range room.Reports(p) {
-				orPanic(0, rooms.AddReport(room.Room.ID, p.ID, r))
-			}
-		}
-	}
+	rooms := recordingOf(sc)
 	return pages{t, rooms.Service(), orPanic(rooms.Incidents(t.Context(), &incident.Filter{Span: clock.Always, Limit: math.MaxInt}))}
 }
 

@@ -9,12 +9,11 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/diagnosis/fault"
 	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/diagnosis/timeline"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query"
 )
 
@@ -80,10 +79,7 @@ func TestEveryPageSaysWhatEverybodysVerdictSays(t *testing.T) {
 }
 
 func TestPagesAgreeWithVerdictsOnTheHardestRandomMeetings(t *testing.T) {
-	if knownbug.Expect(t, "in steps of") {
-		return
-	}
-	for _, seed := range []uint64{73, 461, 487, 637, 893, 1355, 1471} {
+	for _, seed := range []uint64{73, 461, 487, 637, 893, 1471, 1497, 1562} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { checkRandomMeeting(t, seed) })
 	}
 }
@@ -163,7 +159,7 @@ func (s scene) checkTimeline(step int64) {
 	}
 	_, most := s.hit()
 	for n, hit := range chart.Everyone.Hit {
-		if hit > most || hit > 0 && !chart.Between(n, n+1).Overlaps(episode.Aftermath(troubled)) {
+		if hit > most || hit > 0 && !chart.Between(n, n+1).Overlaps(fault.Aftermath(troubled)) {
 			s.Fatalf("%d are hit in step %d of %d ms, and %d verdicts have episodes, within %v", hit, n, step, most, troubled)
 		}
 	}
@@ -181,11 +177,8 @@ func (s scene) checkShared(page string, episodes []verdict.Shared) {
 		}
 	}
 	for _, e := range episodes {
-		names := func(v *verdict.Verdict) bool {
-			return v.Culprit == e.Culprit || slices.Contains(v.Suspects, e.Blame) ||
-				slices.ContainsFunc(v.OtherEpisodes, func(o verdict.Episode) bool { return o.Blame != nil && o.Blame.Culprit == e.Culprit })
-		}
-		if e.Side != verdict.Inconclusive && !slices.ContainsFunc(slices.Collect(maps.Values(s.verdicts)), names) {
+		everybody := roomCheck{pages: s.pages, id: "1", everybody: slices.Sorted(maps.Keys(s.verdicts))}
+		if e.Side != verdict.Inconclusive && !everybody.isSaid(&e) {
 			s.Fatalf("%s has %q, which no verdict knows of", page, e.Sentence)
 		}
 	}
@@ -205,7 +198,7 @@ func (s scene) checkEpisodes() {
 	for who, v := range s.verdicts {
 		own := func(e timeline.ViewerEpisode) bool { return e.Participant == who }
 		meanwhile := func(e verdict.Shared) bool {
-			return judged(v).Overlaps(episode.Aftermath(clock.Span{From: e.Start, To: e.End}))
+			return judged(v).Overlaps(fault.Aftermath(clock.Span{From: e.Start, To: e.End}))
 		}
 		if lostAsViewer(v) && !list.ViewersOmitted && !slices.ContainsFunc(list.Viewers, own) && !slices.ContainsFunc(list.Episodes, meanwhile) {
 			s.Fatalf("%s gets %q, which is in no list", who, v.Sentence)

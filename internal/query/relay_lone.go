@@ -51,16 +51,15 @@ func (d *Service) affordableEpisodes(ctx context.Context, room string, span cloc
 	if err != nil {
 		return nil, false, err
 	}
-	s, err := v.look(withSearch)
+	s, err := v.look(withSearch | withoutHeadcount)
 	if err != nil {
 		return nil, false, err
 	}
-	stretches := s.Stretches(s.senders)
-	if !s.Affords(stretches) {
+	if !s.Affords(s.Stretches(s.senders)) {
 		return nil, false, nil
 	}
-	episodes, alone, err := s.episodes(stretches)
-	return episodes, err == nil && !alone, err
+	found, alone, err := s.faults()
+	return found.Episodes(), err == nil && !alone, err
 }
 
 // markHit counts a room as hit during a fault. Viewers who have fled a dead relay still count on it.

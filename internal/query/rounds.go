@@ -88,7 +88,8 @@ type foreseen struct {
 }
 
 func (f foreseen) Round(q rules.Question) (answer rules.Answer, err error) {
-	if q.Juror != "" || !f.holds(q.People, q.Ends) {
+	// What was foreseen is cut down to what the room's search needs. A juror needs all of their own reports, and of the windows.
+	if forJuror := q.Juror != "" && (q.Windows != nil || slices.Contains(q.People, q.Juror)); forJuror || !f.holds(q.People, q.Ends) {
 		return f.rounds.Round(q)
 	}
 	if q.Windows != nil {

@@ -7,7 +7,6 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/rules"
 	"example.com/freezeframe/internal/diagnosis/timeline"
-	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lane/window"
@@ -21,50 +20,69 @@ const searchesAtOnce = 8
 // searchMargin, in ms, is judged with a stretch. The rules read less around a short span, and could then tell less than a ticket does.
 const searchMargin = 10_000
 
-// episodes also reports whether some were judged without the other rooms on their relays.
-func (s *sight) episodes(stretches []clock.Span) (_ []verdict.Shared, alone bool, _ error) {
-	found, gaps := make([][]verdict.Shared, len(stretches)), make([]bool, len(stretches))
+// faults returns what the room's tickets say of the sight's span, and whether some were judged without the other rooms on their relays.
+func (s *sight) faults() (_ rules.Faults, alone bool, _ error) {
+	stretches, leads := s.leads()
+	heard, gaps := make([][]rules.Testimony, len(stretches)), make([]bool, len(stretches))
 	var searches errgroup.Group
 	searches.SetLimit(searchesAtOnce)
 	for i, stretch := range stretches {
 		searches.Go(func() (err error) {
 			defer panics.Panic("the search for episodes", &err)
 			room, stretch := s.room, stretch.Widen(searchMargin, searchMargin)
-			if room.seconds == nil {
-				room, err = s.foresee(stretch)
-				if err != nil {
+			hear := func(in rules.Inquiry) ([]rules.Testimony, error) { return in.Hear(leads[i], s.count.Audience()) }
+			if s.count == nil {
+				hear = func(in rules.Inquiry) ([]rules.Testimony, error) { return in.HearCounted(leads[i]...) }
+				if room, err = s.foresee(stretch); err != nil {
 					return err
 				}
 			}
-			if room.seconds != nil {
-				room.seconds = room.seconds.Among(s.senders)
-			}
 			others := s.others(stretch)
-			found[i], err = rules.SharedEpisodesAmong(others, heeding(others.ctx, room), stretch)
+			inquiry := rules.Inquiry{Room: heeding(others.ctx, room), Span: stretch, Others: others, Thorough: s.needs&withEverybodysFault != 0}
+			heard[i], err = hear(inquiry)
 			gaps[i] = others.gap != nil || apierr.Is(err, apierr.Expired)
 			// Other rooms are read from further back than the timeline shows, so they expire before it does.
 			if apierr.Is(err, apierr.Expired) {
-				found[i], err = rules.SharedEpisodes(heeding(others.ctx, room), stretch)
+				inquiry.Others = nil
+				heard[i], err = hear(inquiry)
 			}
 			return err
 		})
 	}
 	err := searches.Wait()
-	outside := func(e verdict.Shared) bool { return !s.span.Overlaps(clock.Span{From: e.Start, To: e.End}) }
-	return slices.DeleteFunc(timeline.Join(found), outside), slices.Contains(gaps, true), err
+	found := rules.FaultsIn(slices.Concat(heard...))
+	found.Shared = slices.DeleteFunc(found.Shared, func(t rules.Testimony) bool { return !s.span.Overlaps(clock.Span{From: t.Start, To: t.End}) })
+	return found, slices.Contains(gaps, true), err
 }
 
-// foresee asks in one round for the seconds of a stretch, which a grid of longer steps lacks, and for its senders' reports.
-func (s *sight) foresee(stretch clock.Span) (foreseen, error) {
-	room, grid := foreseen{rounds: s.room.rounds}, rules.AudienceGrid(stretch)
-	q := &scan.Question{Windows: &window.Query{Grids: []window.Grid{grid}}}
-	if senders := s.Senders(); len(senders) <= scan.MaxStage {
-		room.people, room.ends = senders, rules.Reads(stretch)
-		q.Accounts = &scan.AccountsQuestion{Participants: senders, Ends: room.ends}
+// leads returns the stretches to search, and the leads that are known of each. A room that is too large for a headcount gets most of its own from the windows.
+func (s *sight) leads() (stretches []clock.Span, leads [][]*rules.Lead) {
+	if s.count != nil {
+		return timeline.InStretches(s.count.Leads(), s.span)
 	}
-	answer, err := room.rounds(q)
-	if err == nil && answer.Windows != nil {
+	stretches, vanishings := s.Stretches(s.senders), s.Vanishings()
+	for _, stretch := range stretches {
+		leads = append(leads, slices.DeleteFunc(slices.Clone(vanishings), func(l *rules.Lead) bool { return !stretch.Contains(l.Span.From) }))
+	}
+	return stretches, leads
+}
+
+// foresee returns a room that has the seconds of a stretch, and its senders' reports. It takes a round if the sight's steps are longer.
+func (s *sight) foresee(stretch clock.Span) (foreseen, error) {
+	room := s.room
+	if room.seconds == nil {
+		grid := rules.AudienceGrid(stretch)
+		q := &scan.Question{Windows: &window.Query{Grids: []window.Grid{grid}}}
+		if senders := s.Senders(); len(senders) <= scan.MaxStage {
+			room.people, room.ends = senders, rules.Reads(stretch)
+			q.Accounts = &scan.AccountsQuestion{Participants: senders, Ends: room.ends}
+		}
+		answer, err := room.rounds(q)
+		if err != nil || answer.Windows == nil {
+			return room, err
+		}
 		room.accounts, room.seconds = answer.Accounts, timeline.NewSeconds(&grid, answer.Windows.Grids[0].Series())
 	}
-	return room, err
+	room.seconds = room.seconds.Among(s.senders)
+	return room, nil
 }

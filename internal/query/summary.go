@@ -18,7 +18,7 @@ func (d *Service) Summary(ctx context.Context, room string, span clock.Span) (*t
 		return nil, err
 	}
 	settled := v.watchStatus(v.grid.Widen(searchMargin, searchMargin))
-	s, err := v.look(withCensus | withSearch)
+	s, err := v.look(withCensus | withSearch | withEverybodysFault)
 	if err != nil {
 		return nil, err
 	}
@@ -27,20 +27,16 @@ func (d *Service) Summary(ctx context.Context, room string, span clock.Span) (*t
 		summary.Reports += s.census.Reports[step]
 		summary.Expected += s.census.Expected[step]
 	}
-	episodes, alone, err := s.episodes(s.Stretches(s.senders))
+	faults, alone, err := s.faults()
 	if err != nil {
 		return nil, err
 	}
-	faults := make([]timeline.Fault, len(episodes))
-	for i := range episodes {
-		faults[i] = timeline.FaultOf(&episodes[i])
-	}
-	question := &timeline.TollQuestion{Span: span, Faults: faults}
+	question := &timeline.TollQuestion{Span: span, Faults: faults.Contestants()}
 	toll, err := v.toll(s, question)
 	if err != nil {
 		return nil, err
 	}
-	summary.SetToll(toll, question.Grid, episodes)
+	summary.SetToll(toll, question.Grid, faults.Episodes())
 	summary.OtherRoomsMissing = alone
 	summary.Status, err = settled()
 	if err != nil {

@@ -143,14 +143,15 @@ func (d *Service) roomTimeline(ctx context.Context, key timelineKey) (t timeline
 	var media errgroup.Group
 	media.Go(func() (err error) {
 		defer panics.Panic("the timeline", &err)
-		t.Media, _, err = v.media(s, key.byRelay)
+		t.Media, err = v.media(s, key.byRelay)
 		s.SetMissing(&t.Media, &s.census)
 		return err
 	})
-	stretches := s.Stretches(s.senders)
-	t.EpisodesOmitted = !s.Affords(stretches)
+	t.EpisodesOmitted = !s.Affords(s.Stretches(s.senders))
 	if !t.EpisodesOmitted {
-		t.Episodes, t.OtherRoomsMissing, err = s.episodes(stretches)
+		var found rules.Faults
+		found, t.OtherRoomsMissing, err = s.faults()
+		t.Episodes = found.Episodes()
 	}
 	err = cmp.Or(media.Wait(), err)
 	return t, err
@@ -167,6 +168,12 @@ type sight struct {
 	// span is the grid's, and extent the room's.
 	span, extent clock.Span
 	watermark    int64
+	needs        needs
+	// lanes counts those that are in use at its time.
+	lanes int
+	// count is nil if the room is too large for a headcount. Named has the senders whom the counted sessions list.
+	count *timeline.Headcount
+	named []string
 	// flooded says that the crowd leaves out a session, whose reports are too dear to read.
 	flooded bool
 	// room is for a search for shared episodes.
@@ -180,9 +187,14 @@ type needs uint8
 const (
 	withCensus needs = 1 << iota
 	withSearch
+	// withEverybodysFault has a search for faults hear more tickets, for a page that gives each person's losses to them.
+	withEverybodysFault
+	// withoutHeadcount leaves even a small room to the windows, as an incident does.
+	withoutHeadcount
 )
 
-// look takes one round. It takes a second if the lanes do not all watch the same few senders, and more if a sender who makes no reports was lost.
+// look takes one round on a large room. It takes a second if the lanes do not all watch the same few senders, and more if a sender
+// who makes no reports was lost. A small room's headcount takes two or three.
 func (v *visit) look(need needs) (*sight, error) {
 	q := &scan.CrowdQuestion{Grid: v.grid, Cells: v.grid.Cells(need&withSearch != 0), Census: need&withCensus != 0}
 	if q.Cells.Span != v.grid.Span {
@@ -195,7 +207,7 @@ func (v *visit) look(need needs) (*sight, error) {
 	crowd := cmp.Or(answer.Crowd, &scan.Crowd{Vacant: true})
 	series := crowd.Cells.Series()
 	s := &sight{Crowd: timeline.NewCrowd(v.grid, &q.Cells, series), cells: q.Cells, series: series, span: v.grid.Span, extent: answer.Extent, watermark: answer.Watermark, room: foreseen{rounds: v.ask.projected("")}, others: v.others}
-	s.flooded = answer.Flooded
+	s.needs, s.flooded, s.lanes = need, answer.Flooded, answer.Lanes-answer.Resting
 	if answer.Census != nil {
 		s.census = *answer.Census
 	}
@@ -210,8 +222,10 @@ func (v *visit) look(need needs) (*sight, error) {
 		}
 	}
 	s.senders = slices.DeleteFunc(answer.Uplinks, func(u timeline.Uplink) bool { return !slices.Contains(senders, u.Participant) })
-	s.Hearsay, err = v.hearsay(s)
-	return s, err
+	if s.Hearsay, err = v.hearsay(s); err != nil {
+		return nil, err
+	}
+	return s, v.countEveryone(s)
 }
 
 // Moment shows a room in the second that holds a time.
@@ -225,8 +239,8 @@ func (d *Service) Moment(ctx context.Context, room string, at int64) (*timeline.
 		return nil, err
 	}
 	m := &timeline.Moment{Room: room, Grid: v.grid, Watermark: s.watermark, Census: s.census}
-	var count *timeline.Headcount
-	m.Media, count, err = v.media(s, true)
+	count := s.count
+	m.Media, err = v.media(s, true)
 	if err == nil && count == nil {
 		count, err = v.sample(s)
 	}
@@ -267,28 +281,22 @@ func (d *Service) episodes(ctx context.Context, room string, span clock.Span, vi
 	if err != nil {
 		return nil, err
 	}
-	s, err := v.look(withSearch)
-	if err != nil {
-		return nil, err
-	}
-	episodes, alone, err := s.episodes(s.Stretches(s.senders))
-	if err != nil {
-		return nil, err
-	}
-	found := &timeline.Episodes{Room: room, Span: v.grid.Span, Watermark: s.watermark, Episodes: episodes, OtherRoomsMissing: alone}
+	need := withSearch
 	if viewers {
-		_, count, err := v.media(s, false)
-		if err != nil {
-			return nil, err
-		}
-		found.ViewersOmitted = count == nil
-		if count != nil {
-			faults, err := v.faultsOf(s, episodes)
-			if err != nil {
-				return nil, err
-			}
-			found.Viewers = count.Unshared(faults)
-		}
+		need |= withEverybodysFault
+	}
+	s, err := v.look(need)
+	if err != nil {
+		return nil, err
+	}
+	faults, alone, err := s.faults()
+	if err != nil {
+		return nil, err
+	}
+	found := &timeline.Episodes{Room: room, Span: v.grid.Span, Watermark: s.watermark, Episodes: faults.Episodes(), OtherRoomsMissing: alone}
+	found.ViewersOmitted = viewers && s.count == nil
+	if viewers && s.count != nil {
+		found.Viewers = s.count.Unshared(faults.Contestants())
 	}
 	return found, nil
 }

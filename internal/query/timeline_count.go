@@ -2,89 +2,122 @@ package query
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/rules"
+	"example.com/freezeframe/internal/diagnosis/stat"
 	"example.com/freezeframe/internal/diagnosis/timeline"
+	"example.com/freezeframe/internal/lane/account"
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/report"
 )
 
-// media returns how the room's tracks fared: counted session by session if it is small enough, and otherwise estimated.
-func (v *visit) media(s *sight, byRelay bool) (timeline.Media, *timeline.Headcount, error) {
+// media returns how the room's tracks fared: counted session by session if the sight has a headcount, and otherwise estimated.
+func (v *visit) media(s *sight, byRelay bool) (timeline.Media, error) {
 	m := s.Media(s.senders, byRelay)
-	if len(m.Tracks) == 0 {
-		m.Estimated = false
-		return m, timeline.NewHeadcount(v.grid), nil
+	if s.count != nil {
+		s.count.Recount(&m)
+		return m, nil
 	}
-	count, err := v.countEveryone(s)
-	if err != nil {
-		return m, nil, err
-	}
-	if count != nil {
-		count.Recount(&m)
-		return m, count, nil
-	}
-	m, err = v.refine(s, m, byRelay)
-	return m, nil, err
+	return v.refine(s, m, byRelay)
 }
 
-// refine gives an estimate what the tracks' counts in each step cannot tell: which trouble was a pause, and who had no connection.
+// refine gives an estimate what the tracks' counts in each step cannot tell: how the trouble lay within a long step, and who had no connection.
 func (v *visit) refine(s *sight, m timeline.Media, byRelay bool) (timeline.Media, error) {
-	if pauses := s.PausesQuery(s.senders); pauses != nil {
-		answer, err := v.ask.Ask(pauses)
+	if seconds := s.SecondsQuery(s.senders); seconds != nil {
+		answer, err := v.ask.Ask(seconds)
 		if err != nil {
 			return m, err
 		}
-		m = s.WithPauses(s.senders, pauses, answer).Media(s.senders, byRelay)
+		m = s.WithSeconds(s.senders, seconds, answer).Media(s.senders, byRelay)
 	}
 	if q := s.ReconnectionsQuestion(&s.census); q != nil && !s.flooded && len(m.Tracks)+m.MoreTracks <= window.MaxWitnessTracks {
 		answer, err := v.ask(&scan.Question{Toll: q})
 		if err != nil {
 			return m, err
 		}
-		m.AddReconnections(v.grid, cmp.Or(answer.Toll, new(timeline.Toll)))
+		m.AddReconnections(cmp.Or(answer.Toll, new(timeline.Toll)))
 	}
 	return m, nil
 }
 
-// countEveryone returns nil if the room is too large for that.
-func (v *visit) countEveryone(s *sight) (*timeline.Headcount, error) {
-	if s.flooded || !s.Countable() {
-		return nil, nil
+// countEveryone gives a sight its headcount, unless the room is too large for one.
+func (v *visit) countEveryone(s *sight) error {
+	// The cells do not show those who take in nothing, as in a keynote's lobby.
+	populous := slices.ContainsFunc(s.census.Reports, func(reports int) bool { return reports > mostCounted*int(v.grid.Step/report.DefaultDur) })
+	if s.needs&withoutHeadcount != 0 || s.flooded || populous || !s.Countable() {
+		return nil
 	}
 	answer, err := v.ask(&scan.Question{Everyone: true, Reported: true, During: rules.Reads(v.grid.Span)})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	present, few := toCount(answer.People, v.grid)
 	if !few {
-		return nil, nil
+		return nil
 	}
-	count, err := v.headcount(present, s.Senders(), nil)
+	ends := rules.Reads(v.grid.Span)
+	// If nobody takes in anything, only earlier reports tell whether a lost sender's tracks were removed. A moment then reads as many as a timeline that ends with it.
+	if v.grid.Length() == report.DefaultDur && len(s.Senders()) == 0 && len(present)*timeline.DefaultLength <= mostCountedMs/2 {
+		ends.From -= timeline.DefaultLength
+	}
+	s.count, s.named, err = v.headcount(present, nil, ends)
 	if apierr.Is(err, apierr.TooLarge) {
-		return nil, nil
+		return nil
 	}
-	return count, err
+	return err
 }
 
-// headcount reads the people's reports as a verdict would. Of some of them it may be told to read only some sessions.
-func (v *visit) headcount(people, senders []string, sessions map[string][]string) (*timeline.Headcount, error) {
+// headcount reads the people's reports as a verdict would, and also returns the senders whom those name.
+// Of some of the people it may be told to read only some sessions.
+func (v *visit) headcount(people []string, sessions map[string][]string, ends clock.Span) (_ *timeline.Headcount, senders []string, _ error) {
 	people = slices.Compact(slices.Sorted(slices.Values(people)))
-	room := foreseen{rounds: v.ask, people: slices.Concat(people, senders), ends: rules.Reads(v.grid.Span)}
-	answer, err := v.ask(&scan.Question{Accounts: &scan.AccountsQuestion{Participants: room.people, Ends: room.ends}, Sessions: sessions})
+	answer, err := v.ask(&scan.Question{Accounts: &scan.AccountsQuestion{Participants: people, Ends: ends}, Sessions: sessions})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	room.accounts = answer.Accounts
-	reader, err := episode.NewLossReader(heeding(v.ctx, room), senders, v.grid.Span)
-	count := timeline.NewHeadcount(v.grid)
-	for i := 0; i < len(people) && err == nil; i++ {
-		err = reader.Each(people[i], count.Add)
+	room, senders := foreseen{rounds: v.ask.projected(""), ends: ends, accounts: answer.Accounts}, sendersIn(answer.Accounts)
+	if sessions == nil {
+		room.people = people
 	}
-	return count, err
+	sent, err := room.Round(rules.Question{People: senders, Ends: ends, Dispensable: true})
+	if err != nil {
+		return nil, nil, err
+	}
+	reader, count := episode.NewLossReader(sent.Accounts, ends, func() error { return outOfTime(v.ctx) }), timeline.NewHeadcount(v.grid)
+	for _, packed := range answer.Accounts {
+		a := account.Account{Session: packed.Session, Reports: packed.Rows.Unpack()}
+		losses, err := reader.Read(a, v.grid.Span)
+		if err != nil {
+			return nil, nil, err
+		}
+		count.Add(&a, losses)
+	}
+	return count, senders, nil
+}
+
+// sendersIn returns, in order, those whose tracks some accounts list. If they are too many, it keeps those who are listed most.
+func sendersIn(accounts scan.Accounts) []string {
+	reports := map[*report.Layout]int64{}
+	for i := range accounts {
+		for _, r := range accounts[i].Rows {
+			reports[r.Layout]++
+		}
+	}
+	listed := map[string]int64{}
+	for layout, n := range reports {
+		for i := range layout.Shape.Received {
+			listed[layout.Shape.Received[i].From] += n
+		}
+	}
+	senders := slices.Sorted(maps.Keys(listed))
+	stat.SortByWeight(senders, func(sender string) int64 { return listed[sender] })
+	return slices.Sorted(slices.Values(senders[:min(len(senders), timeline.MaxSenders)]))
 }
 
 // sample returns some of those whom a large room's windows show as hit in the visit's one step, counted as a small room is.
@@ -93,14 +126,11 @@ func (v *visit) sample(s *sight) (*timeline.Headcount, error) {
 	if err != nil {
 		return nil, err
 	}
-	var people, senders []string
+	var people []string
 	sessions := map[string][]string{}
 	for _, moment := range answer.Moments {
 		for _, sufferer := range moment.Sufferers {
 			people, sessions[sufferer.Participant] = append(people, sufferer.Participant), append(sessions[sufferer.Participant], sufferer.Session)
-			for _, stream := range sufferer.Streams {
-				senders = append(senders, stream.From)
-			}
 		}
 	}
 	for _, attached := range answer.Attached {
@@ -108,14 +138,5 @@ func (v *visit) sample(s *sight) (*timeline.Headcount, error) {
 			people, sessions[viewer.Participant] = append(people, viewer.Participant), append(sessions[viewer.Participant], viewer.Session)
 		}
 	}
-	for i := range s.senders {
-		if len(s.senders[i].Unmade) > 0 {
-			senders = append(senders, s.senders[i].Participant)
-		}
-	}
-	senders = slices.Compact(slices.Sorted(slices.Values(append(senders, s.ListedSenders()...))))
-	for _, sender := range senders {
-		delete(sessions, sender)
-	}
-	return v.countReadable(people, senders, sessions)
+	return v.countReadable(people, sessions)
 }

@@ -9,6 +9,9 @@ import (
 	"example.com/freezeframe/internal/lane/window"
 )
 
+// airtimeMs of the seconds of such senders are held at once.
+const airtimeMs = 600_000
+
 // hearsay returns what viewers were told of the mutes of senders who make no reports. If many lost no such sender, it takes no round.
 func (v *visit) hearsay(s *sight) (map[window.Stream]episode.Airtime, error) {
 	unheard := slices.DeleteFunc(s.Senders(), func(sender string) bool {

@@ -27,10 +27,10 @@ func toCount(everyone []scan.Member, grid timeline.Grid) (participants []string,
 	return participants, len(present) <= mostCounted && ms <= mostCountedMs
 }
 
-// countReadable is a headcount for a sample, which may leave out those who are too large to read. Without their senders it is empty.
-func (v *visit) countReadable(people, senders []string, sessions map[string][]string) (*timeline.Headcount, error) {
+// countReadable is a headcount for a sample, which may leave out those who are too large to read.
+func (v *visit) countReadable(people []string, sessions map[string][]string) (*timeline.Headcount, error) {
 	people = slices.Compact(slices.Sorted(slices.Values(people)))
-	count, err := v.headcount(people, senders, sessions)
+	count, _, err := v.headcount(people, sessions, rules.Reads(v.grid.Span))
 	if !apierr.Is(err, apierr.TooLarge) {
 		return count, err
 	}
@@ -38,11 +38,8 @@ func (v *visit) countReadable(people, senders []string, sessions map[string][]st
 	if len(people) <= 1 {
 		return all, nil
 	}
-	if _, err := v.headcount(nil, senders, sessions); apierr.Is(err, apierr.TooLarge) {
-		return all, nil
-	}
 	for half := range slices.Chunk(people, (len(people)+1)/2) {
-		count, err = v.countReadable(half, senders, sessions)
+		count, err = v.countReadable(half, sessions)
 		if err != nil {
 			return nil, err
 		}

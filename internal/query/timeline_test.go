@@ -141,7 +141,8 @@ func countedTimeline(t *testing.T, rooms *offline.Rooms, step int64) (*timeline.
 	return got, rounds.Load()
 }
 
-func TestATimelineTakesOneRoundAndAnotherForItsProbes(t *testing.T) {
+func TestATimelineTakesOneRoundAndThoseOfATicketOnEachRelay(t *testing.T) {
+	const relays, ticket = 2, 3
 	for _, c := range []struct {
 		name     string
 		talk     talk
@@ -150,8 +151,8 @@ func TestATimelineTakesOneRoundAndAnotherForItsProbes(t *testing.T) {
 		rounds   int32
 	}{
 		{"calm", talk{}, 1000, 0, 1},
-		{"with a shared episode", talk{hostOutage}, 1000, 1, 2},
-		{"in long steps, which lack the episode's seconds", talk{hostOutage}, 10_000, 1, 3},
+		{"with a shared episode", talk{hostOutage}, 1000, 1, 1 + relays*ticket},
+		{"in long steps, which bring no sender's reports", talk{hostOutage}, 10_000, 1, 1 + relays*(ticket+1)},
 	} {
 		got, rounds := countedTimeline(t, c.talk.rooms(t), c.step)
 		if len(got.Episodes) != c.episodes || len(got.Senders) != 1 || rounds != c.rounds {

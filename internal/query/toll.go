@@ -7,11 +7,11 @@ import (
 	"sync"
 
 	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/diagnosis/fault"
 	"example.com/freezeframe/internal/diagnosis/rules"
 	"example.com/freezeframe/internal/diagnosis/stat"
 	"example.com/freezeframe/internal/diagnosis/timeline"
 	"example.com/freezeframe/internal/diagnosis/verdict"
-	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lane/window"
@@ -20,8 +20,10 @@ import (
 const (
 	// sendersAtOnce is how many senders' own reports a toll reads in one round.
 	sendersAtOnce = 128
-	// airtimeMs of those reports are held at once, and airtimeMargin more on either side, for their usual rates and their switches.
-	airtimeMs, airtimeMargin = 600_000, 20_000
+	// mostSendersBytes of those reports go to the lanes. It is four hours of 40 senders. Of any others, the lanes are only told when they were off.
+	mostSendersBytes = 32 << 20
+	// tollBudget is how many seconds of tracks a room's lanes read in all, before sessions share readings. It takes about 2 s of CPU.
+	tollBudget = 3_000_000
 )
 
 // watchStatus must come before a visit's first round. It returns what gives the status of all that the visit has read of a span, in any room.
@@ -69,35 +71,30 @@ func jointStatus(a, b verdict.Status) verdict.Status {
 	return a
 }
 
-// toll completes a question that has its span and its faults, and puts it to the lanes. Of all reports it reads only the senders'.
+// toll says who was hit in a span, and by which fault. It completes a question that has those two, and puts it to the lanes.
 func (v *visit) toll(s *sight, q *timeline.TollQuestion) (_ *timeline.Toll, err error) {
 	q.Grid, err = timeline.SummaryGrid(q.Span)
 	if err != nil {
 		return nil, err
 	}
+	q.Everybody, q.Budget = s.count != nil, tollBudget/int64(max(1, s.lanes))
 	senders, streams := tolledStreams(s.series, q.Faults)
-	q.Streams = streams
+	// A sender whose tracks were removed before the span began is in none of its cells.
+	senders = append(senders, slices.DeleteFunc(slices.Clone(s.named), func(who string) bool { return slices.Contains(senders, who) })...)
+	q.Streams, q.Senders = streams, make([][]byte, q.Parts())
 	for i := range streams {
 		streams[i].Airtime = s.Hearsay[streams[i].Stream]
 	}
-	exposed := make([][]string, len(q.Faults))
-	around := q.Span.Widen(searchMargin, searchMargin)
-	for from := around.From; from < around.To && len(senders) > 0; from += airtimeMs {
-		part := clock.Span{From: from, To: min(from+airtimeMs, around.To)}
+	for part := range q.Senders {
+		var all scan.Accounts
 		for some := range slices.Chunk(senders, sendersAtOnce) {
-			accounts, err := v.addAirtimes(s, q.Streams, some, part)
+			accounts, err := v.addAirtimes(s, q.Streams, some, q.Part(part))
 			if err != nil {
 				return nil, err
 			}
-			for i := range q.Faults {
-				exposed[i] = append(exposed[i], exposedTo(&q.Faults[i], accounts)...)
-			}
+			all = append(all, accounts...)
 		}
-	}
-	for i := range q.Faults {
-		dropMargins(streams, &q.Faults[i])
-		q.Faults[i].Feeds, err = v.feedsLost(q.Faults[i].Span.Intersect(around), exposed[i])
-		if err != nil {
+		if q.Senders[part], err = marshalSenders(all, senders, mostSendersBytes/len(q.Senders)); err != nil {
 			return nil, err
 		}
 	}
@@ -108,20 +105,28 @@ func (v *visit) toll(s *sight, q *timeline.TollQuestion) (_ *timeline.Toll, err 
 	return answer.Toll, nil
 }
 
-// dropMargins lets no margin of a mute excuse what a fault is known to have cost, which is its own senders.
-// A relay may have spared some of its viewers, so its fault names no senders.
-func dropMargins(streams []timeline.Aired, f *timeline.Fault) {
-	for i := range streams {
-		s := &streams[i]
-		if slices.Contains(f.Senders, s.Stream.From) {
-			s.Airtime = s.Airtime.LostIn(f.Span)
+// marshalSenders encodes the accounts of as many of some senders as fit, from the first on.
+func marshalSenders(accounts scan.Accounts, senders []string, mostBytes int) ([]byte, error) {
+	for {
+		encoded, err := accounts.MarshalBinary()
+		if err != nil || len(encoded) <= mostBytes {
+			return encoded, err
 		}
+		senders = senders[:len(senders)*mostBytes/len(encoded)]
+		accounts = slices.DeleteFunc(accounts, func(a scan.Packed) bool { return !slices.Contains(senders, a.Session.Participant) })
 	}
 }
 
 // addAirtimes reads some senders' reports on a part of a toll's span, adds what they say to their streams, and returns them.
-func (v *visit) addAirtimes(s *sight, streams []timeline.Aired, senders []string, part clock.Span) ([]account.Account, error) {
-	answer, err := v.ask.projected("").Round(rules.Question{People: senders, Ends: part.Widen(airtimeMargin, airtimeMargin), Dispensable: true})
+func (v *visit) addAirtimes(s *sight, streams []timeline.Aired, senders []string, part clock.Span) (packed scan.Accounts, _ error) {
+	keeping := rounds(func(q *scan.Question) (*scan.Answer, error) {
+		answer, err := v.ask.projected("")(q)
+		if err == nil {
+			packed = append(packed, answer.Accounts...)
+		}
+		return answer, err
+	})
+	answer, err := keeping.Round(rules.Question{People: senders, Ends: rules.Reads(part), Dispensable: true})
 	if err != nil {
 		return nil, err
 	}
@@ -134,11 +139,11 @@ func (v *visit) addAirtimes(s *sight, streams []timeline.Aired, senders []string
 			streams[i].Airtime = streams[i].Airtime.Then(airtimeOf(streams[i].Stream))
 		}
 	}
-	return answer.Accounts, nil
+	return packed, nil
 }
 
 // tolledStreams returns the senders and their streams. If they are too many, it keeps those whom the faults name or the audience lost most of.
-func tolledStreams(series []window.Series, faults []timeline.Fault) (senders []string, streams []timeline.Aired) {
+func tolledStreams(series []window.Series, faults []fault.Fault) (senders []string, streams []timeline.Aired) {
 	troubledMs := map[string]int64{}
 	for i := range series {
 		for _, c := range series[i].Cells {
@@ -159,59 +164,4 @@ func tolledStreams(series []window.Series, faults []timeline.Fault) (senders []s
 		}
 	}
 	return senders, streams
-}
-
-// exposedTo returns the senders who were on a fault's relay at its time, or in its cohort.
-func exposedTo(f *timeline.Fault, senders []account.Account) (exposed []string) {
-	onRelay := func(r account.Placed) bool {
-		return r.Relay == f.Relay && r.Interval().Overlaps(episode.Aftermath(f.Span))
-	}
-	for i := range senders {
-		a := &senders[i]
-		if f.Relay != "" && slices.ContainsFunc(a.Reports, onRelay) || f.Tag != "" && !f.Inbound && a.Session.Tags.Get(f.Tag) == f.Value {
-			exposed = append(exposed, a.Session.Participant)
-		}
-	}
-	return exposed
-}
-
-// feedsLost returns the relays on which half of the viewers lost one of some senders at once, during a span.
-// A fault that reaches a sender reaches their audience too, but only if it is on the way up.
-func (v *visit) feedsLost(span clock.Span, senders []string) (feeds []timeline.Feed, _ error) {
-	if len(senders) == 0 || span.Empty() {
-		return nil, nil
-	}
-	answer, err := v.ask.Ask(&window.Query{Grids: []window.Grid{{Span: span, From: slices.Compact(slices.Sorted(slices.Values(senders)))}}})
-	if err != nil {
-		return nil, err
-	}
-	for _, series := range answer.Grids[0].Series() {
-		feed := timeline.Feed{From: series.From, Relay: series.Relay}
-		if !slices.Contains(feeds, feed) && slices.ContainsFunc(series.Cells, func(c window.Cell) bool { return 2*(c.HitMs+c.QuietMs) >= c.WatchedMs }) {
-			feeds = append(feeds, feed)
-		}
-	}
-	return feeds, nil
-}
-
-// faultsOf returns whom some shared episodes can have reached, by what a sight shows of their senders.
-func (v *visit) faultsOf(s *sight, episodes []verdict.Shared) (faults []timeline.Fault, err error) {
-	for i := range episodes {
-		f := timeline.FaultOf(&episodes[i])
-		var exposed []string
-		for _, sender := range episodes[i].Senders {
-			// A sender who was not heard may have been on any relay.
-			heard := func(u timeline.Uplink) bool { return u.Participant == sender }
-			onRelay := func(u timeline.Uplink) bool { return heard(u) && slices.Contains(u.Relays, f.Relay) }
-			if f.Relay != "" && (slices.ContainsFunc(s.senders, onRelay) || !slices.ContainsFunc(s.senders, heard)) {
-				exposed = append(exposed, sender)
-			}
-		}
-		f.Feeds, err = v.feedsLost(f.Span, exposed)
-		if err != nil {
-			return nil, err
-		}
-		faults = append(faults, f)
-	}
-	return faults, nil
 }

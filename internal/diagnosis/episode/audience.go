@@ -278,7 +278,10 @@ func (q *Search) audienceEpisodes(grid *window.Grid, all []window.Series, spikes
 		}
 	}
 	q.AudienceGrazed = slices.ContainsFunc(episodes, q.grazes)
-	episodes = slices.DeleteFunc(episodes, func(s *Episode) bool { return !s.weigh() })
+	episodes = slices.DeleteFunc(episodes, func(s *Episode) bool {
+		// What is little for the average viewer may be an episode for several, and a lead need only say whom to ask.
+		return !s.weigh() && (q.Person != "" || s.lone && s.part != minorityPart || s.Span.Length() < LullMs)
+	})
 	for _, s := range episodes {
 		// Speech may have paused while the fault went on.
 		if s.Span.Length() > 2*s.CoreSpan().Length()+keyFrameMs {

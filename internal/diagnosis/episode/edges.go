@@ -43,12 +43,12 @@ func (v *viewing) lostAtEdge(b *sample) Loss {
 	return l
 }
 
-// withEdges adds to the losses of episodes those at an edge that are part of none.
-func withEdges(losses, edges []Loss) []Loss {
-	return append(losses, slices.DeleteFunc(edges, func(l Loss) bool {
+// withOthers adds to some losses those of others that overlap none of them.
+func withOthers(losses, others []Loss) []Loss {
+	return append(losses, slices.DeleteFunc(others, func(l Loss) bool {
 		return slices.ContainsFunc(losses, func(k Loss) bool { return k.Stream == l.Stream && k.Span.Overlaps(l.Span) })
 	})...)
 }
 
 // WithEdges adds to the losses of the person's episodes those at the edges of their stays. It follows FindAsViewer.
-func (q *Search) WithEdges(losses []Loss) []Loss { return withEdges(losses, slices.Clone(q.edges)) }
+func (q *Search) WithEdges(losses []Loss) []Loss { return withOthers(losses, slices.Clone(q.edges)) }

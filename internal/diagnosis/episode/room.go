@@ -109,13 +109,18 @@ func (q *Search) ask(query *window.Query) (*window.Answer, error) {
 // fetch returns the accounts of a person whose own losses are wanted, cleaned. Garbled says that some were no client's.
 func (q *Search) fetch(participant string) (accounts []account.Account, garbled bool, err error) {
 	answer, err := q.round(Question{People: []string{participant}, Ends: q.Reads})
-	accounts = q.withoutEarlier([]string{participant}, answer.Accounts)
-	garbled = dropGarbled(accounts, q.Reads)
+	accounts, garbled = asOwn(q.withoutEarlier([]string{participant}, answer.Accounts), q.Reads)
+	return accounts, garbled, err
+}
+
+// asOwn cleans the accounts of a person whose own losses are wanted.
+func asOwn(accounts []account.Account, ends clock.Span) (_ []account.Account, garbled bool) {
+	garbled = dropGarbled(accounts, ends)
 	for i := range accounts {
 		dropContradicted(&accounts[i])
 		dropFalseGaps(&accounts[i])
 	}
-	return cleaned(accounts), garbled, err
+	return cleaned(accounts), garbled
 }
 
 // fetchOthers returns the accounts of people who are only asked what they saw. What one of them sent never fails it.

@@ -270,8 +270,12 @@ type Loss struct {
 	Span   clock.Span
 	LostMs int64
 	// AtEdge says that it is part of no episode, as its session began or ended then.
-	AtEdge   bool
+	AtEdge bool
+	// Hint says that it is part of an episode only if the room shows a fault then.
+	Hint     bool
 	Unlisted Unlisted
+	// Anywhere is set by a LossReader if the loss is in a report too long to date it, and is that report's time.
+	Anywhere clock.Span
 }
 
 // Reads returns the report ends that a judgement of the span may read.

@@ -17,6 +17,8 @@ type (
 	Answer = episode.Answer
 	// Loss is a stretch of one stream that a person lost all or part of.
 	Loss = episode.Loss
+	// Lead is some viewers who seem to have lost alike.
+	Lead = episode.Lead
 )
 
 // Heeding returns the room with a deadline. A judgement of it fails with late's error, soon after late first gives one.

@@ -3,205 +3,307 @@ package rules
 import (
 	"cmp"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/diagnosis/fault"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
-	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
-	"example.com/freezeframe/internal/lane/window"
-	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/panics"
 )
 
-// An audience's counts say less than a viewer's own reports do: not whether packets were lost or never came, nor what the others were spared.
-// So a shared episode that the counts do not settle goes to a jury, which is the tickets of the first few viewers who were hit.
+// A room has no rules of its own. Its faults are what the tickets of some of its people say, so no page can list a fault that is in nobody's verdict.
+// Leads say who may have lost what. A jury hears a person of each lead, until the faults that it has found account for them all.
+// Tickets take rounds, so they are heard in a few sittings of many at once.
 
 const (
-	jurors = 3
-	// mostJuries bounds what one search spends on tickets.
-	mostJuries = 8
-	// juryMarginMs around an episode is part of a juror's ticket, as a viewer dates it a little differently.
-	juryMarginMs = 2000
+	// jurorsPerLead is how many of a lead's people are heard before it is taken to be no shared fault.
+	jurorsPerLead = 3
+	sittings      = 6
+	ticketsAtOnce = 8
+	// mostTickets bounds what one search spends.
+	mostTickets = 128
+	// Some tickets seldom find a further fault: those of a lone viewer, and those of a relay that a known fault reaches. A ticket's cost
+	// grows with the room, so a search spends spareWitnesses on them, divided by its audience, and mostSpare at most.
+	spareWitnesses, mostSpare = 4000, 32
+	// A thorough search hears up to mostContested more, whose losses two faults contend for.
+	mostContested = 300
+	// mostSendersHeard bounds the senders' own tickets, which are the dearest.
+	mostSendersHeard = 4
 )
 
-// appeal returns the shared episodes of some findings as the juries leave them, and with those that only a jury finds in the groups.
-func (q *evaluation) appeal(shared []verdict.Shared, findings []*finding, groups []*episode.Group, others relayvote.Others) (kept []verdict.Shared, _ error) {
-	juries := 0
-	hear := func(g *episode.Group, e *episode.Episode) (*verdict.Shared, error) {
-		if juries++; juries > mostJuries {
-			return nil, nil
-		}
-		return q.hearJury(g, e, others)
-	}
-	var overruled []verdict.Shared
-	for i, f := range findings {
-		s := shared[i]
-		if f.settles(&s) {
-			kept = append(kept, s)
-			continue
-		}
-		found, err := hear(f.group, f.facts.Episode)
-		if err == nil && found != nil && found.Side == verdict.Inconclusive && s.Side == verdict.Sender {
-			found, err = q.hearSender(f, found, others)
-		}
-		switch {
-		case err != nil:
-			return nil, err
-		case found == nil || !overrules(found, &s):
-			kept = append(kept, s)
-		case found.Side != verdict.Viewer:
-			found.Start, found.End = s.Start, s.End
-			overruled = append(overruled, *found)
-		}
-	}
-	for _, s := range overruled {
-		kept = withShared(kept, s)
-	}
-	for _, g := range groups {
-		e := g.Episodes[0]
-		if !mayBeShared(g) || slices.ContainsFunc(kept, func(s verdict.Shared) bool { return tellsOf(&s, e) }) {
-			continue
-		}
-		found, err := hear(g, e)
-		if err != nil {
-			return nil, err
-		}
-		if found != nil && (found.Side == verdict.Relay || found.Side == verdict.Sender && found.Affected >= episode.Several) {
-			kept = withShared(kept, *found)
-		}
-	}
-	return kept, nil
+// Inquiry is a search for a room's faults in a span.
+type Inquiry struct {
+	Room Room
+	Span clock.Span
+	// Others is the other rooms on the relays, and may be nil.
+	Others relayvote.Others
+	// Thorough is for a page that says of each person which fault hit them, and that may take seconds.
+	Thorough bool
 }
 
-// settles reports whether the counts are enough for a finding's shared episode.
-func (f *finding) settles(s *verdict.Shared) bool {
-	if f.group.Glimpsed(f.facts.From) {
-		return false
-	}
-	// A sender who fled to another relay is a witness too, and among few may tip the count. Those who were hit already may have another's fault.
-	// Frames that were never made hit everybody, and a jury would be drawn only from those who also had such a fault.
-	fewFled := f.rule == ruleRelayDied && s.Affected < crowd
-	return s.Side != verdict.Inconclusive && s.Affected >= episode.Several && !fewFled && (s.Side != verdict.Sender || f.pictureUnmade() || !f.facts.forestalled())
-}
-
-// mayBeShared reports whether a group that the counts make nothing of is worth a jury.
-func mayBeShared(g *episode.Group) bool {
-	e, all := g.Episodes[0], turnoutOf(g)
-	if !e.OfMinority() {
-		// Nobody is compared on a track that its sender's reports show to be idle, as those of a dead device do.
-		// A call has too few for several to be hit, and the counts make nothing of one that was hit from its first report on.
-		return all.Affected >= min(all.Compared, episode.Several)
-	}
-	// A mild loss hits few in any one second, and most in the end.
-	return slices.ContainsFunc(g.Answer.Turnouts, func(t window.Turnout) bool {
-		return t.Relay == e.Link.Relay && t.Affected >= episode.Several && 2*t.Affected > t.Compared
-	})
-}
-
-// overrules reports whether a jury's finding takes the place of the counts'.
-func overrules(jury, counts *verdict.Shared) bool {
-	switch jury.Side {
-	case verdict.Inconclusive:
-		return counts.Side != verdict.Inconclusive && counts.Rule != ruleRelayRooms.name
-	case verdict.Viewer:
-		return counts.Side != verdict.Inconclusive
-	}
-	return jury.Blame != counts.Blame
-}
-
-// hearSender returns a jury's doubt of a sender's blame, or nil if the sender's own ticket has none.
-func (q *evaluation) hearSender(f *finding, doubt *verdict.Shared, others relayvote.Others) (*verdict.Shared, error) {
-	own, _, err := q.ticketOn(f.facts.Episode, f.Culprit, Options{Others: others, Audience: turnoutOf(f.group).Compared})
-	if err != nil || own != nil && own.Blame == f.Blame {
+// HearCounted returns what the tickets say of the leads that the windows' counts give, and of any more that name no people.
+func (in Inquiry) HearCounted(more ...*Lead) ([]Testimony, error) {
+	search := episode.NewSearch(in.Room, "", in.Span)
+	leads, audience, err := search.CountedLeads()
+	if err != nil {
 		return nil, err
 	}
-	return doubt, nil
+	return in.hear(append(leads, more...), audience, search.Call)
 }
 
-// tellsOf reports whether a shared episode is about the same sender as an audience's, and about half of its time or more.
-func tellsOf(s *verdict.Shared, e *episode.Episode) bool {
-	return slices.Contains(s.Senders, e.From) && 2*e.CoreSpan().Intersect(clock.Span{From: s.Start, To: s.End}).Length() >= e.CoreSpan().Length()
+// Hear returns what the tickets say of some leads that name their people, in a room of so many viewers.
+func (in Inquiry) Hear(leads []*Lead, audience int) ([]Testimony, error) {
+	return in.hear(leads, audience, func([]*Lead) error { return nil })
 }
 
-// withShared adds an episode, unless its culprit has one then. That one grows to cover it.
-func withShared(all []verdict.Shared, s verdict.Shared) []verdict.Shared {
-	i := slices.IndexFunc(all, func(o verdict.Shared) bool {
-		return o.Side == s.Side && o.Culprit == s.Culprit && o.Start < s.End+episode.LullMs && s.Start < o.End+episode.LullMs
+func (in Inquiry) hear(leads []*Lead, audience int, call func([]*Lead) error) ([]Testimony, error) {
+	if in.Others != nil {
+		in.Others = &oneAtATime{Others: in.Others}
+	}
+	j := &jury{Inquiry: in, audience: audience, tickets: mostTickets}
+	if audience < crowdedRoom {
+		j.spare = min(mostSpare, spareWitnesses/max(1, audience))
+	}
+	for _, l := range leads {
+		meanwhile := func(o *Lead) bool { return o != l && o.Span.Overlaps(l.Span) }
+		j.cases = append(j.cases, &leadCase{Lead: l, lone: l.Size == 1 && !slices.ContainsFunc(leads, meanwhile)})
+	}
+	slices.SortStableFunc(j.cases, func(a, b *leadCase) int {
+		return cmp.Or(cmp.Compare(b.Size, a.Size), cmp.Compare(b.Span.Length(), a.Span.Length()))
 	})
-	if i < 0 {
-		return append(all, s)
+	for sitting := range sittings {
+		j.addRests()
+		chosen := j.choose(1 << max(0, sitting-1))
+		if len(chosen) == 0 {
+			break
+		}
+		if err := call(uncalled(chosen)); err != nil {
+			return nil, err
+		}
+		if err := j.sit(nextJurors(chosen)); err != nil {
+			return nil, err
+		}
 	}
-	senders := slices.Compact(slices.Sorted(slices.Values(slices.Concat(all[i].Senders, s.Senders))))
-	start, end := min(all[i].Start, s.Start), max(all[i].End, s.End)
-	if s.Affected > all[i].Affected {
-		all[i] = s
+	if in.Thorough && audience < crowdedRoom {
+		j.spare += mostContested
 	}
-	all[i].Start, all[i].End, all[i].Senders = start, end, senders
-	return all
+	err := j.sit(slices.Concat(j.sendersInDoubt(), j.contested()))
+	return j.heard, err
 }
 
-// hearJury returns what most jurors' tickets say of an audience's episode, or nil if they disagree. Viewers who each blame their own side agree.
-func (q *evaluation) hearJury(g *episode.Group, e *episode.Episode, others relayvote.Others) (*verdict.Shared, error) {
-	on := subject{Group: g, Relay: e.Link.Relay}
-	hit, known := q.further.peers[on]
-	if !known {
-		sampled, err := q.PeersOn([]subject{on})
-		if err != nil {
-			return nil, err
+// jury is the hearing of one inquiry.
+type jury struct {
+	Inquiry
+	audience int
+	// cases has the largest first.
+	cases []*leadCase
+	heard []Testimony
+	// tickets is how many more may be heard, and spare how many of those on the off chance.
+	tickets, spare int
+}
+
+// leadCase is a lead before a jury.
+type leadCase struct {
+	*Lead
+	// lone says that nobody else was hit then.
+	lone bool
+	// tried counts its people who have been heard.
+	tried int
+	// divided says that what the faults leave of it has become a case of its own.
+	divided bool
+}
+
+func (c *leadCase) exhausted() bool {
+	return c.tried >= jurorsPerLead || c.tried > 0 && c.tried >= len(c.People)
+}
+
+func (c *leadCase) sharesIn(contest *fault.Contest) []fault.Share {
+	return contest.Divide(&fault.Viewer{Stints: []fault.Stint{{Span: c.Span, Relay: c.Relay}}}, c.Losses)
+}
+
+// groundIn returns the weakest ground on which the faults of a contest have the lead's losses.
+func (c *leadCase) groundIn(contest *fault.Contest) fault.Ground {
+	weakest := fault.Own
+	for _, s := range c.sharesIn(contest) {
+		// A lead's ends are rough, so what only adjoins a fault tells nothing.
+		if s.Ground != fault.Adjoins && (s.Ground == fault.NoGround || s.Span.Length() > episode.LullMs || 2*s.Span.Length() >= c.Span.Length()) {
+			weakest = min(weakest, s.Ground)
 		}
-		hit = sampled[on]
 	}
-	var jury []string
-	for _, p := range hit {
-		if who := p.Session.Participant; len(jury) < jurors && who != e.From && !slices.Contains(jury, who) {
-			jury = append(jury, who)
-		}
-	}
-	votes, most := map[verdict.Blame]int{}, 0
-	for i := 0; i < len(jury) && 2*(most+len(jury)-i) > len(jury); i++ {
-		said, asViewer, err := q.ticketOn(e, jury[i], Options{Others: others, Audience: turnoutOf(g).Compared})
-		if err != nil {
-			return nil, err
-		} else if said == nil || !asViewer {
+	return weakest
+}
+
+// addRests makes a case of what several lost beside the faults that their tickets name. A ticket may date its episode by the worse of two.
+func (j *jury) addRests() {
+	found := FaultsIn(j.heard)
+	contest := fault.NewContest(found.Contestants()[:len(found.Shared)])
+	for _, c := range j.cases {
+		if c.Rest || c.divided || !c.exhausted() || c.Size < episode.Several || len(c.People) == 0 {
 			continue
 		}
-		if said.Side == verdict.Viewer {
-			said.Blame = verdict.Blame{Side: verdict.Viewer}
+		c.divided = true
+		var rest []Loss
+		for _, s := range c.sharesIn(contest) {
+			if s.Fault == fault.None {
+				rest = append(rest, s.Loss)
+			}
 		}
-		votes[said.Blame]++
-		if most = max(most, votes[said.Blame]); 2*most > len(jury) {
-			return said, nil
+		for _, run := range episode.Runs(rest) {
+			if l := episode.LeadOf(c.People[0], c.Relay, run); !episode.Alike(l.Span, c.Span) {
+				l.Size, l.People, l.Rest = c.Size, c.People, true
+				j.cases = append(j.cases, &leadCase{Lead: l})
+			}
 		}
 	}
-	return nil, nil
 }
 
-// ticketOn returns what a person's ticket on the time of an audience's episode says of it, or nil if it is about something else.
-func (q *evaluation) ticketOn(e *episode.Episode, participant string, opt Options) (_ *verdict.Shared, asViewer bool, _ error) {
-	ticket := newEvaluation(Heeding(jurorsRoom{q.Room, participant}, q.Late), participant, e.Span.Widen(juryMarginMs, juryMarginMs).Intersect(q.Span))
-	opt.lostOf = e.From
-	v, worst, err := ticket.judge(opt)
-	switch {
-	case apierr.Is(err, apierr.TooLarge):
-		return nil, false, nil // one person's reports must not cost the room its episodes
-	case err != nil:
-		return nil, false, err
-	case worst == nil || worst.rule == ruleRelayWithheld:
-		return nil, false, nil
+// choose returns the cases of the next sitting. Leads of one time are likely to be one fault, so it takes only a few of those.
+func (j *jury) choose(alongside int) (chosen []*leadCase) {
+	contest := fault.NewContest(blamedIn(j.heard))
+	var offChance []*leadCase
+	take := func(c *leadCase) bool {
+		meanwhile := 0
+		for _, o := range chosen {
+			if o.Span.Overlaps(c.Span) && (o.Relay == c.Relay || j.spare == 0) {
+				meanwhile++
+			}
+		}
+		if meanwhile >= alongside || j.tickets == 0 {
+			return false
+		}
+		chosen, j.tickets = append(chosen, c), j.tickets-1
+		return true
 	}
-	said := ticket.sharedOf(worst, v.Affected, v.Compared)
-	if !tellsOf(&said, e) {
-		return nil, false, nil
+	for _, c := range j.cases {
+		if c.exhausted() {
+			continue
+		}
+		switch ground := c.groundIn(contest); {
+		case ground >= fault.Neighbour:
+		case ground == fault.NoGround && (!c.lone || c.Counted):
+			take(c)
+		default:
+			offChance = append(offChance, c)
+		}
 	}
-	said.Start, said.End = e.Span.From, e.Span.To
-	return &said, worst.facts.Viewer != nil, nil
+	for _, c := range offChance {
+		if j.spare > 0 && take(c) {
+			j.spare--
+		}
+	}
+	return chosen
 }
 
-type jurorsRoom struct {
-	Room
+func uncalled(cases []*leadCase) (leads []*Lead) {
+	for _, c := range cases {
+		if c.Counted && c.tried == 0 {
+			leads = append(leads, c.Lead)
+		}
+	}
+	return leads
+}
+
+// juror is a person who is asked about a lead.
+type juror struct {
 	participant string
+	lead        *Lead
+	// contested says that they are heard only for their own share. Pages hear more or fewer such, and must still list the same episodes.
+	contested bool
 }
 
-func (r jurorsRoom) Round(q Question) (Answer, error) {
-	q.Juror = cmp.Or(q.Juror, r.participant)
-	return r.Room.Round(q)
+func nextJurors(cases []*leadCase) (jurors []juror) {
+	for _, c := range cases {
+		if c.tried < len(c.People) {
+			jurors = append(jurors, juror{participant: c.People[c.tried], lead: c.Lead})
+		}
+		c.tried++
+	}
+	return jurors
+}
+
+// sendersInDoubt returns the senders whose viewers' tickets blame nobody, or have no episode. Their own may say more.
+func (j *jury) sendersInDoubt() (jurors []juror) {
+	contest := fault.NewContest(blamedIn(j.heard))
+	for _, c := range j.cases {
+		if c.tried == 0 || c.groundIn(contest) != fault.NoGround || j.blamesOnlyViewers(c) {
+			continue
+		}
+		for _, sender := range c.Senders() {
+			already := slices.ContainsFunc(jurors, func(o juror) bool { return o.participant == sender && o.lead.Span.Overlaps(c.Span) })
+			if !already && len(jurors) < mostSendersHeard {
+				jurors = append(jurors, juror{participant: sender, lead: c.Lead})
+			}
+		}
+	}
+	return jurors
+}
+
+// contested returns as many as can be afforded of those whose losses no neighbour's ticket settles: they lie in the time
+// of two faults, or of one in doubt. Their verdicts may differ by what their browsers count.
+func (j *jury) contested() (jurors []juror) {
+	found := FaultsIn(j.heard)
+	cases := slices.DeleteFunc(slices.Clone(j.cases), func(c *leadCase) bool {
+		then := slices.DeleteFunc(slices.Clone(found.Shared), func(t Testimony) bool { return !t.span().Overlaps(c.Span) })
+		return len(then) == 0 || len(then) == 1 && then[0].blames()
+	})
+	// The leads take turns, so that a large one does not use up all the tickets.
+	for len(cases) > 0 && len(jurors) < j.spare {
+		cases = slices.DeleteFunc(cases, func(c *leadCase) bool { return c.tried >= len(c.People) })
+		jurors = append(jurors, nextJurors(cases)...)
+	}
+	for i := range jurors {
+		jurors[i].contested = true
+	}
+	return jurors[:min(len(jurors), j.spare)]
+}
+
+// blamesOnlyViewers reports whether the tickets of a case's people have an episode then, and each puts it on their own side.
+func (j *jury) blamesOnlyViewers(c *leadCase) (blames bool) {
+	for i := range j.heard {
+		if t := &j.heard[i]; t.lead == c.Lead {
+			if !t.Fault.Private {
+				return false
+			}
+			blames = true
+		}
+	}
+	return blames
+}
+
+// sit hears some jurors together. Their testimonies keep their order, whichever ends first.
+func (j *jury) sit(jurors []juror) error {
+	said := make([][]Testimony, len(jurors))
+	var tickets errgroup.Group
+	tickets.SetLimit(ticketsAtOnce)
+	for i, who := range jurors {
+		tickets.Go(func() (err error) {
+			defer panics.Panic("a juror's ticket", &err)
+			said[i], err = j.testimonyOf(who)
+			return err
+		})
+	}
+	err := tickets.Wait()
+	j.heard = append(j.heard, slices.Concat(said...)...)
+	return err
+}
+
+// oneAtATime lets a sitting's tickets share the other rooms.
+type oneAtATime struct {
+	relayvote.Others
+	mu sync.Mutex
+}
+
+func (o *oneAtATime) Ask(questions ...relayvote.Question) ([]relayvote.Finding, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.Others.Ask(questions...)
+}
+
+func (o *oneAtATime) Compare(questions ...relayvote.Question) ([]relayvote.Control, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.Others.Compare(questions...)
 }

@@ -71,7 +71,7 @@ func FuzzAnyRoomGetsOneWellFormedVerdict(f *testing.F) {
 		if dice.IntN(2) == 0 {
 			garble(&accounts[dice.IntN(2)], dice)
 		}
-		must(rules.SharedEpisodes(newRoom(t, accounts, nil), wholeSpan))(t)
+		must(rules.Inquiry{Room: newRoom(t, accounts, nil), Span: wholeSpan}.SharedEpisodes())(t)
 		for _, person := range []string{"p0", "p1"} {
 			v := judgeEveryWay(t, accounts, person, wholeSpan)
 			if others := (&otherRooms{hit: map[string]int{"a": dice.IntN(11), "b": dice.IntN(11)}}); dice.IntN(2) == 0 {

@@ -46,7 +46,7 @@ func TestScripts(t *testing.T) {
 			}
 			var out strings.Builder
 			if d.Cmd == "shared" {
-				for _, s := range must(rules.SharedEpisodesAmong(others(), newRoom(t, accounts, nil), span))(t) {
+				for _, s := range must(rules.Inquiry{Room: newRoom(t, accounts, nil), Span: span, Others: others()}.SharedEpisodes())(t) {
 					fmt.Fprintf(&out, "%s, %s\n  %s\n", blame(s.Blame), during(s.Start, s.End), s.Sentence)
 				}
 			}

@@ -39,8 +39,6 @@ const (
 
 // How an episode is put to the witnesses.
 const (
-	// mostSharedProbes bounds the work of a list of shared episodes.
-	mostSharedProbes = 64
 	// From crowdedRoom sessions on, a probe costs more than the rest of a ticket.
 	crowdedRoom = 1000
 	// A span of over longestTicketMs is a look through somebody's stay, in which the lesser episodes are of interest too.

@@ -33,3 +33,17 @@ func (a Audience) keepAllWorse(g Grid, steps map[int]viewing) {
 		a.keepWorse(g, step, v)
 	}
 }
+
+// keepSumIfWorse takes the sum of some relays' audiences in each step in which more were hit by that, as two relays may have lost different tracks.
+func (a Audience) keepSumIfWorse(relays []Relay) {
+	for step := range a.Hit {
+		var watching, hit int
+		for i := range relays {
+			watching, hit = watching+relays[i].Watching[step], hit+relays[i].Hit[step]
+		}
+		if hit > a.Hit[step] {
+			a.Watching[step], a.Hit[step] = max(a.Watching[step], watching), hit
+			a.Quiet[step] = min(a.Quiet[step], a.Watching[step]-hit)
+		}
+	}
+}

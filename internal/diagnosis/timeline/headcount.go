@@ -72,6 +72,8 @@ func NewHeadcount(g Grid) *Headcount { return &Headcount{grid: g, spells: map[pl
 
 // Add counts one session.
 func (h *Headcount) Add(a *account.Account, losses []rules.Loss) {
+	// A person's own row has no hints, as it reads no other viewer.
+	losses = slices.DeleteFunc(losses, func(l rules.Loss) bool { return l.Hint || !l.Span.Overlaps(h.grid.Span) })
 	relays, overall := make([]string, h.grid.Steps()), make([]state, h.grid.Steps())
 	streams := map[window.Stream][]state{{}: overall}
 	mark := func(stream window.Stream, first, end int, s state) {
@@ -100,7 +102,7 @@ func (h *Headcount) Add(a *account.Account, losses []rules.Loss) {
 		mark(loss.Stream, first, end, hit)
 	}
 	if len(losses) > 0 {
-		h.sufferers = append(h.sufferers, sufferer{a.Session.Participant, a.Session.Name, a.Session.Tags, losses, stintsOf(a)})
+		h.sufferers = append(h.sufferers, newSufferer(a, losses))
 	}
 	w := Witness{Session: a.Session.ID, Participant: a.Session.Participant, Name: a.Session.Name, Relay: relays[0]}
 	for stream, states := range streams {
@@ -131,6 +133,17 @@ func (h *Headcount) count(stream window.Stream, states []state, relays []string)
 			h.spells[p] = append(h.spells[p], spell{int32(first), int32(end), states[first] == hit})
 		}
 	}
+}
+
+// Audience is the most sessions that were watching in one step.
+func (h *Headcount) Audience() int {
+	watching := make([]int, h.grid.Steps())
+	for _, s := range h.spells[place{}] {
+		for step := s.first; step < s.end; step++ {
+			watching[step]++
+		}
+	}
+	return slices.Max(watching)
 }
 
 // Recount puts the count in place of the media's estimates.

@@ -38,8 +38,8 @@ type Crowd struct {
 	more    [][]window.Series // those that are not shown
 	// Hearsay has what viewers were told of the streams whose senders make no reports.
 	Hearsay map[window.Stream]episode.Airtime
-	// whileOff has, for the steps whose seconds were read, the ms of trouble that each stream had on each relay while it was off.
-	whileOff map[int]map[place]int64
+	// worstSeconds has, for the long steps whose seconds were read, each stream on each relay as if all the step were like its worst second.
+	worstSeconds map[int]map[place]viewing
 }
 
 // NewCrowd picks the tracks to show: the most watched.
@@ -125,6 +125,7 @@ func (c *Crowd) Media(senders []Uplink, byRelay bool) Media {
 	for _, relay := range slices.Sorted(maps.Keys(relays)) {
 		m.Relays = append(m.Relays, Relay{Relay: relay, Audience: relays[relay]})
 	}
+	m.Everyone.keepSumIfWorse(m.Relays)
 	return m
 }
 

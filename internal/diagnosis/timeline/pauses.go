@@ -1,17 +1,20 @@
 package timeline
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
+	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/diagnosis/rules"
 	"example.com/freezeframe/internal/diagnosis/stat"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/window"
 )
 
 // To its viewers, a track that is switched off may look like one that has failed, so their trouble during a pause is excused.
-// A long step can hold both a pause and a fault, and its sums do not say which of them the trouble came from.
-// Such steps are read again second by second. Where that costs too much, a pause excuses its share of the step.
+// A long step's sums do not say whether its trouble came from a pause or a fault, nor whether many lost a moment or a few lost all of it.
+// So troubled steps are read again second by second. Where that costs too much, a step has its average, and a pause excuses its share.
 
 // A pause shows in its viewers' reports from beforePause ms before it, as reports straddle it, to afterPause, as a picture needs a key frame.
 const beforePause, afterPause = second, 2 * second
@@ -130,71 +133,119 @@ func (c *Crowd) judge(series *window.Series, cell window.Cell, s sending) viewin
 	case unheard:
 		excusedMs = cell.QuietMs
 	case partlyOff:
-		excusedMs = c.watchedIn(cell, s.paused)
-		if read := c.whileOff[step]; read != nil {
-			excusedMs = read[place{series.Stream, series.Relay, true}]
-		}
+		excusedMs = min(troubledMs, c.watchedIn(cell, s.paused))
 	}
-	excusedMs = min(excusedMs, troubledMs)
-	hitMs := troubledMs - excusedMs
+	v := viewing{cell.WatchedMs, troubledMs - excusedMs, excusedMs}
+	if worst, read := c.worstSeconds[step][place{series.Stream, series.Relay, true}]; read {
+		v = viewing{max(v.watchedMs, worst.watchedMs), worst.hitMs, min(worst.quietMs, max(v.watchedMs, worst.watchedMs)-worst.hitMs)}
+	}
 	// No single report of a viewer shows that a steady picture has few of its usual frames.
-	if s.unmade != nil {
-		hitMs = max(hitMs, min(c.watchedIn(cell, s.unmade), cell.WatchedMs-excusedMs))
+	if s.unmade != nil && c.msOf(step, s.unmade) > 0 && s.in(step) != off {
+		v.hitMs, v.quietMs = v.watchedMs, 0
 	}
-	return viewing{cell.WatchedMs, hitMs, excusedMs}
+	return v
 }
 
-// PausesQuery asks for the seconds of the steps in which a track had both a pause and trouble. It is nil if there are none.
-// If not all can be afforded, those come first whose trouble is least like that of the pause alone.
-func (c *Crowd) PausesQuery(senders []Uplink) *window.Query {
-	doubtMs, pausing, allSeries := map[int]int64{}, map[int][]string{}, int64(sendersCost)
+// SecondsQuery asks for the seconds of the long steps in which a track had trouble. It is nil if there are none.
+// If not all can be afforded, those come first whose trouble is least like the track's usual, and like that of a pause alone.
+func (c *Crowd) SecondsQuery(senders []Uplink) *window.Query {
+	if c.grid.Step == second {
+		return nil
+	}
+	doubts, seriesOf := map[int]*doubt{}, map[string]int64{}
 	for _, stream := range slices.Concat(c.streams, c.more) {
 		s := c.sending(stream[0].Stream, senders)
-		allSeries += int64(len(stream))
+		seriesOf[stream[0].From] += int64(len(stream))
 		for _, series := range stream {
 			for _, cell := range series.Cells {
-				step, troubledMs := int(cell.Step-c.first), cell.HitMs+cell.QuietMs
-				if troubledMs == 0 || s.in(step) != partlyOff {
-					continue
+				if step, ms := int(cell.Step-c.first), c.doubtfulMs(cell, s); ms > 0 {
+					doubts[step] = cmp.Or(doubts[step], &doubt{relay: series.Relay})
+					doubts[step].add(&series, ms)
 				}
-				excessMs := troubledMs - c.watchedIn(cell, s.paused)
-				doubtMs[step] += min(troubledMs, max(excessMs, -excessMs))
-				pausing[step] = append(pausing[step], series.From)
 			}
 		}
 	}
-	steps := slices.Sorted(maps.Keys(doubtMs))
-	stat.SortByWeight(steps, func(step int) int64 { return doubtMs[step] })
-	steps = steps[:min(len(steps), int(searchBudget/(allSeries*c.grid.Step/second)))]
-	if len(steps) == 0 {
-		return nil
-	}
-	q := new(window.Query)
+	steps := slices.Sorted(maps.Keys(doubts))
+	stat.SortByWeight(steps, func(step int) int64 { return doubts[step].ms })
+	q, budget := new(window.Query), int64(searchBudget)
 	for _, step := range steps {
-		slices.Sort(pausing[step])
-		q.Grids = append(q.Grids, window.Grid{Span: c.grid.Between(step, step+1), From: slices.Compact(pausing[step])})
+		d, series := doubts[step], int64(sendersCost)
+		for _, sender := range d.senders {
+			if d.relay == "" {
+				series += seriesOf[sender]
+			}
+		}
+		if budget -= series * c.grid.Step / second; budget < 0 {
+			break
+		}
+		q.Grids = append(q.Grids, window.Grid{Span: c.grid.Between(step, step+1), From: slices.Sorted(slices.Values(d.senders)), Relay: d.relay})
+	}
+	if len(q.Grids) == 0 {
+		return nil
 	}
 	return q
 }
 
-// WithPauses returns the crowd with the answer to its PausesQuery.
-func (c Crowd) WithPauses(senders []Uplink, q *window.Query, answer *window.Answer) *Crowd {
-	c.whileOff = map[int]map[place]int64{}
-	known := map[window.Stream]sending{}
+// doubt is the trouble of a long step that its sums may misstate.
+type doubt struct {
+	ms      int64
+	senders []string
+	// relay is set if all of it is on one.
+	relay string
+}
+
+func (d *doubt) add(series *window.Series, ms int64) {
+	if d.ms += ms; series.Relay != d.relay {
+		d.relay = ""
+	}
+	if !slices.Contains(d.senders, series.From) {
+		d.senders = append(d.senders, series.From)
+	}
+}
+
+// doubtfulMs is how much of a cell's trouble neither a pause nor a crowd's usual few account for.
+func (c *Crowd) doubtfulMs(cell window.Cell, s sending) int64 {
+	troubledMs := cell.HitMs + cell.QuietMs
+	switch s.in(int(cell.Step - c.first)) {
+	case off:
+		return 0
+	case partlyOff:
+		excessMs := troubledMs - c.watchedIn(cell, s.paused)
+		return min(troubledMs, max(1, excessMs, -excessMs))
+	case on, unheard:
+	}
+	if cell.WatchedMs >= episode.CrowdOnRelay*c.grid.Step && !rules.MayHoldSurge(cell, c.grid.Step/second) {
+		return 0
+	}
+	return troubledMs
+}
+
+// WithSeconds returns the crowd with the answer to its SecondsQuery.
+func (c Crowd) WithSeconds(senders []Uplink, q *window.Query, answer *window.Answer) *Crowd {
+	c.worstSeconds = map[int]map[place]viewing{}
+	known, seconds := map[window.Stream]sending{}, c.grid.Step/second
 	for i := range answer.Grids {
-		from, read := q.Grids[i].Span.From, map[place]int64{}
-		c.whileOff[c.grid.Index(from)] = read
+		step, read := c.grid.Index(q.Grids[i].Span.From), map[place]viewing{}
+		c.worstSeconds[step] = read
 		for _, series := range answer.Grids[i].Series() {
 			s, seen := known[series.Stream]
 			if !seen {
 				s = c.sending(series.Stream, senders)
 				known[series.Stream] = s
 			}
+			var worst viewing
 			for _, cell := range series.Cells {
-				if s.paused != nil && s.paused[(from-c.grid.From)/second+cell.Step] {
-					read[place{series.Stream, series.Relay, true}] += cell.HitMs + cell.QuietMs
+				excusedMs := int64(0)
+				if s.paused != nil && s.paused[int64(step)*seconds+cell.Step] {
+					excusedMs = cell.HitMs + cell.QuietMs
+				} else if s.in(step) == unheard {
+					excusedMs = cell.QuietMs
 				}
+				// A second's count stands for all of the step.
+				worst.watchedMs, worst.hitMs = max(worst.watchedMs, cell.WatchedMs*seconds), max(worst.hitMs, (cell.HitMs+cell.QuietMs-excusedMs)*seconds)
+				worst.quietMs += excusedMs
 			}
+			read[place{series.Stream, series.Relay, true}] = worst
 		}
 	}
 	return &c

@@ -1,12 +1,11 @@
 package timeline
 
 import (
-	"cmp"
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/rules"
-	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/window"
 )
 
 const (
@@ -23,7 +22,7 @@ func (c *Crowd) Stretches(senders []Uplink) []clock.Span {
 	for _, stream := range slices.Concat(c.streams, c.more) {
 		sending := c.sending(stream[0].Stream, senders)
 		for _, series := range stream {
-			for _, cell := range series.Cells {
+			for i, cell := range series.Cells {
 				if !rules.MayHoldSurge(cell, seconds) {
 					continue
 				}
@@ -31,6 +30,10 @@ func (c *Crowd) Stretches(senders []Uplink) []clock.Span {
 				// A step at the edge of a pause may be off only in part.
 				paused := sending.in(step-1) == off && sending.in(step) == off && sending.in(step+1) == off
 				troubled[step] = troubled[step] || !paused
+				// Where the relay removes a lost sender's tracks, the fault goes on with no cell to show it.
+				for at := step + 1; !paused && at < c.nextWatched(series.Cells, i) && c.grid.Between(step+1, at).Length() < longestGapMs; at++ {
+					troubled[at] = true
+				}
 			}
 		}
 	}
@@ -39,6 +42,11 @@ func (c *Crowd) Stretches(senders []Uplink) []clock.Span {
 			for step, end := c.grid.touching(starved); step < end; step++ {
 				troubled[step] = true
 			}
+		}
+	}
+	for _, l := range c.Vanishings() {
+		for step, end := c.grid.touching(l.Span); step < end; step++ {
+			troubled[step] = true
 		}
 	}
 	var stretches []clock.Span
@@ -59,27 +67,24 @@ func (c *Crowd) Stretches(senders []Uplink) []clock.Span {
 	return stretches
 }
 
-// Join makes one list, in order of time, of the episodes found in each stretch. One that two stretches share is listed once.
-func Join(found [][]verdict.Shared) (all []verdict.Shared) {
-	for _, episodes := range found {
-		earlier := len(all)
-		for _, e := range episodes {
-			i := slices.IndexFunc(all[:earlier], func(o verdict.Shared) bool {
-				return o.Side == e.Side && o.Culprit == e.Culprit && o.Start < e.End && e.Start < o.End
-			})
-			if i < 0 {
-				all = append(all, e)
-				continue
-			}
-			start, end := min(all[i].Start, e.Start), max(all[i].End, e.End)
-			if e.End-e.Start > all[i].End-all[i].Start {
-				all[i] = e
-			}
-			all[i].Start, all[i].End = start, end
-		}
+// nextWatched returns the step of the cell after the given one, or the end of the grid.
+func (c *Crowd) nextWatched(cells []window.Cell, i int) int {
+	if i+1 == len(cells) {
+		return c.grid.Steps()
 	}
-	slices.SortStableFunc(all, func(a, b verdict.Shared) int { return cmp.Compare(a.Start, b.Start) })
-	return all
+	return int(cells[i+1].Step - c.first)
+}
+
+// InStretches sorts some leads, which are in order of time, into the parts of a span that are searched one by one.
+func InStretches(leads []*rules.Lead, span clock.Span) (stretches []clock.Span, grouped [][]*rules.Lead) {
+	for _, l := range leads {
+		if last := len(stretches) - 1; last < 0 || l.Span.From >= stretches[last].From+longestStretch {
+			stretches, grouped = append(stretches, clock.Span{}), append(grouped, nil)
+		}
+		last := len(stretches) - 1
+		stretches[last], grouped[last] = stretches[last].Cover(l.Span.Intersect(span)), append(grouped[last], l)
+	}
+	return stretches, grouped
 }
 
 const (

@@ -2,11 +2,9 @@ package timeline
 
 import (
 	"fmt"
-	"reflect"
 	"slices"
 	"testing"
 
-	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/window"
 )
@@ -64,20 +62,5 @@ func TestEndlessTroubleIsSearchedPieceByPiece(t *testing.T) {
 	}
 	if next != 3600*second {
 		t.Errorf("the stretches end at %d", next)
-	}
-}
-
-func TestAnEpisodeInTwoStretchesIsListedOnce(t *testing.T) {
-	episode := func(culprit string, start, end int64) verdict.Shared {
-		return verdict.Shared{Blame: verdict.Blame{Side: verdict.Relay, Culprit: culprit}, Start: start, End: end, Affected: int(end - start)}
-	}
-	got := Join([][]verdict.Shared{
-		{episode("a", 10, 20), episode("a", 90, 107)},
-		{episode("b", 80, 120), episode("a", 95, 150), episode("a", 150, 160)},
-	})
-	want := []verdict.Shared{episode("a", 10, 20), episode("b", 80, 120), episode("a", 95, 150), episode("a", 150, 160)}
-	want[2].Start = 90
-	if !reflect.DeepEqual(got, want) {
-		t.Errorf("got %+v, want %+v", got, want)
 	}
 }

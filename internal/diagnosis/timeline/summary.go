@@ -28,6 +28,8 @@ type Summary struct {
 	People         int `json:"people"`
 	AffectedPeople int `json:"affected"`
 	Totals
+	// Estimated says that too many were in trouble to read the reports of each, so that some are taken to have lost what others like them did.
+	Estimated bool `json:"estimated,omitzero"`
 	// Reports and Expected are as in a Census. Time on which no report came is neither watched nor lost.
 	Reports  int `json:"reports"`
 	Expected int `json:"expected"`
@@ -81,7 +83,7 @@ func SummaryGrid(span clock.Span) (Grid, error) {
 	return NewGrid(span, (span.Length()+summarySteps*second-1)/(summarySteps*second)*second)
 }
 
-// SetToll fills in the counts. The toll's faults are the episodes.
+// SetToll fills in the counts. The toll's first faults are the episodes.
 func (s *Summary) SetToll(t *Toll, grid Grid, episodes []verdict.Shared) {
 	distinct := func(hashes []uint64) int {
 		slices.Sort(hashes)
@@ -89,7 +91,8 @@ func (s *Summary) SetToll(t *Toll, grid Grid, episodes []verdict.Shared) {
 	}
 	costOf := func(fault int) Cost { return Cost{t.ByFault[fault].Affected, t.ByFault[fault].LostMs} }
 	s.People, s.AffectedPeople, s.Totals = distinct(t.People), distinct(t.Affected), t.All
-	s.Steps, s.Unshared = Steps{grid, t.WatchedMs, t.LostMs}, costOf(len(episodes))
+	s.Estimated = t.Estimated
+	s.Steps, s.Unshared = Steps{grid, t.WatchedMs, t.LostMs}, costOf(len(t.ByFault)-1)
 	for i, e := range episodes {
 		s.Episodes = append(s.Episodes, CostedEpisode{e, costOf(i)})
 	}

@@ -32,8 +32,8 @@ type Timeline struct {
 type Media struct {
 	// Everyone is the audience of any track.
 	Everyone Audience `json:"everyone"`
-	// Estimated says that the room is too large to be counted session by session. Each audience is then an average over
-	// the step, by what single reports show, and Everyone and each relay have that of the track that fared worst.
+	// Estimated says that the room is too large to be counted session by session. Each audience is then that of the step's
+	// worst second, by what single reports show. A relay has that of the track that fared worst on it, and Everyone is their sum.
 	Estimated bool `json:"estimated"`
 	// Tracks has the most watched first. MoreTracks counts those left out.
 	Tracks     []Track `json:"tracks"`

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/episode"
-	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/diagnosis/fault"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/report"
@@ -14,16 +14,23 @@ import (
 // mostTagValues is more than there are providers in a worldwide audience. A tag with more values is only named.
 const mostTagValues = 20_000
 
-// TollQuestion asks a lane's windows how long its sessions watched, and what they lost to each of some faults.
+// TollQuestion asks a lane who was hit in a span: how long its sessions watched, and what they lost to each of some faults.
+// The windows nominate times and sessions (nominate.go), the rules' reader says what those lost (readings.go), and a fault.Contest says to what.
 type TollQuestion struct {
 	// Span is the time that counts, and Grid the steps, which cover it.
 	Span    clock.Span
 	Grid    Grid
 	Streams []Aired
-	Faults  []Fault
+	Faults  []fault.Fault
+	// Senders has their encoded accounts, for each of the Parts.
+	Senders [][]byte `cbor:",omitempty"`
+	// Everybody nominates all of every session, as some trouble leaves no sign in the windows.
+	Everybody bool `cbor:",omitempty"`
+	// Budget is how many seconds of tracks a lane may read. If more are nominated, sessions that look alike share readings.
+	Budget int64 `cbor:",omitempty"`
 	// Victims asks for those who lost time to the first fault, in place of all the totals.
 	Victims bool
-	// Reconnections asks for only the time that was lost between two connections, which takes none of the marks.
+	// Reconnections asks for only the time that was lost between two connections.
 	Reconnections bool `cbor:",omitempty"`
 }
 
@@ -32,35 +39,6 @@ type Aired struct {
 	Stream  window.Stream
 	Airtime episode.Airtime
 }
-
-// Fault is a shared fault, and whom it can have reached.
-type Fault struct {
-	Span clock.Span
-	// Senders can have been lost by anybody, and Feeds by those on one relay.
-	Senders []string `cbor:",omitempty"`
-	Feeds   []Feed   `cbor:",omitempty"`
-	// Those on the Relay, and those whose Tag has the Value, can have lost anybody.
-	Relay, Tag, Value string `cbor:",omitempty"`
-	// Inbound says that it spared what they sent, and so their audiences.
-	Inbound bool `cbor:",omitempty"`
-}
-
-// FaultOf returns a shared episode's, without its Feeds.
-func FaultOf(e *verdict.Shared) Fault {
-	span := clock.Span{From: e.Start, To: e.End}
-	if e.Side == verdict.Relay {
-		return Fault{Span: span, Relay: e.Culprit}
-	}
-	return Fault{Span: span, Senders: e.Senders}
-}
-
-// takesOn reports whether the fault can have cost the viewers on a relay a sender's streams, by the way that those take to them.
-func (f *Fault) takesOn(relay, from string) bool {
-	return f.Relay != "" && relay == f.Relay || slices.Contains(f.Feeds, Feed{from, relay})
-}
-
-// Feed is a sender as the viewers on one relay get them.
-type Feed struct{ From, Relay string }
 
 // Totals is how some sessions fared.
 type Totals struct {
@@ -82,9 +60,12 @@ type Toll struct {
 	All Totals
 	// People has a hash of each session's participant, and Affected of those that lost time. A person's sessions may be in several lanes.
 	People, Affected []uint64
-	// WatchedMs and LostMs are by step.
+	// WatchedMs and LostMs are by step, and Hit counts the sessions that lost time in each.
 	WatchedMs, LostMs []int64
-	// ByFault has only the sessions affected and their lost time: for each fault, and then for all other trouble.
+	Hit               []int
+	// Estimated says that some sessions shared a reading.
+	Estimated bool
+	// ByFault has only the sessions affected and their lost time: for each fault, and then for all other trouble, a private fault's too.
 	ByFault []Totals
 	ByTag   map[string]*TagToll
 	Victims []Victim
@@ -105,7 +86,12 @@ type Victim struct {
 
 // Merge adds the toll of other lanes. It may keep parts of it.
 func (t *Toll) Merge(o *Toll) {
-	t.All = t.All.Plus(o.All)
+	t.All, t.Estimated = t.All.Plus(o.All), t.Estimated || o.Estimated
+	if t.Hit == nil {
+		t.Hit = o.Hit
+	} else {
+		add(t.Hit, o.Hit)
+	}
 	t.People, t.Affected, t.Victims = append(t.People, o.People...), append(t.Affected, o.Affected...), append(t.Victims, o.Victims...)
 	for step := range o.WatchedMs {
 		t.WatchedMs[step] += o.WatchedMs[step]

@@ -1,13 +1,13 @@
 package timeline
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
 	"example.com/freezeframe/internal/diagnosis/episode"
-	"example.com/freezeframe/internal/diagnosis/symptom"
+	"example.com/freezeframe/internal/diagnosis/fault"
+	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/roster"
 	"example.com/freezeframe/internal/lane/summary"
@@ -16,306 +16,224 @@ import (
 	"example.com/freezeframe/report"
 )
 
-// tollMargin is read on either side of the span, so that trouble which crosses an end is not taken to begin or stop there.
-const tollMargin = 5 * second
+const (
+	// tollMargin is read on either side of the span, so that trouble which crosses an end is not taken to begin or stop there.
+	tollMargin = 5 * second
+	// TollReadsAfter its span, in ms, ends the longest report that can tell of it.
+	TollReadsAfter = summary.LongestMs + tollMargin
+	// partMs of the senders' reports are unpacked at once.
+	partMs = 600 * second
+	// breakingUpMs between two losses is too little for anybody to take for a recovery.
+	breakingUpMs = second
+)
 
-// TollReadsAfter its span, in ms, ends the longest report that can tell of it.
-const TollReadsAfter = summary.LongestMs + tollMargin
+// Lane is what a toll needs of a lane beside its windows' sets.
+type Lane interface {
+	Roster() *roster.Roster
+	// Reports returns those of a session's reports that end in a span.
+	Reports(slot uint32, ends clock.Span) (account.Rows, error)
+}
 
-// mostMarks bounds a lane's memory for one question at about 130 MB. It allows each session of a full lane 512 times in which a track was hurt.
-const mostMarks, marksPerPage = 4 << 20, 256
+// Senders returns the accounts of a question's senders in one of its parts.
+type Senders func(part int) ([]account.Account, error)
 
 func (q *TollQuestion) around() clock.Span { return q.Span.Widen(tollMargin, tollMargin) }
 
+// Parts is into how many parts the question's time is cut.
+func (q *TollQuestion) Parts() int { return q.partOf(q.around().To-1) + 1 }
+
+// Part returns the time of one of them.
+func (q *TollQuestion) Part(i int) clock.Span {
+	from := q.around().From + int64(i)*partMs
+	return clock.Span{From: from, To: min(from+partMs, q.around().To)}
+}
+
+func (q *TollQuestion) partOf(at int64) int { return int((at - q.around().From) / partMs) }
+
 // Need returns what the question reads of a lane's windows.
 func (q *TollQuestion) Need() *summary.Need {
-	need := &summary.Need{Hurts: !q.Reconnections}
+	need := &summary.Need{Hurts: !q.Reconnections && !q.Everybody}
 	need.Add(clock.Span{From: q.around().From - window.Blur, To: q.Span.To + TollReadsAfter}, q.around())
 	return need
 }
 
-// Read goes through one lane's sets, which must hold all that the question needs.
-// Most of the work is left to the function that it returns, during which the lane may change.
-func (q *TollQuestion) Read(r *roster.Roster, sets []*summary.Set, reports Reports) (settle func() *Toll, _ error) {
-	t := &tollTaker{
-		TollQuestion: q, ends: q.Need().Ends, airtimes: map[window.Stream]*episode.Airtime{}, sessions: make([]tolled, r.Len()),
-		toll: &Toll{ByFault: make([]Totals, len(q.Faults)+1)}, numbers: map[window.Stream]int32{}, streamSets: [][]int32{nil}, streamSetNumbers: map[string]int32{},
-	}
-	columns(q.Grid, &t.toll.WatchedMs, &t.toll.LostMs)
-	for i := range q.Streams {
-		t.airtimes[q.Streams[i].Stream] = &q.Streams[i].Airtime
-	}
-	// The first streams stand for the faults' senders, whose tracks a session may not list at all.
-	t.streams = make([]episode.Mark, len(q.Faults))
-	for i, f := range q.Faults {
-		if len(f.Senders) == 1 {
-			t.streams[i].From = f.Senders[0]
-		}
-	}
-	for _, s := range summary.Within(sets, t.ends) {
+// tollTaker is one lane's work on a question.
+type tollTaker struct {
+	*nominator
+	contest  *fault.Contest
+	readings []*reading
+	toll     *Toll
+}
+
+// Read takes from a lane all that the question needs, given the sets of its Need. Most of the work is left to the
+// function that it returns, during which the lane may change. That gives up once late fails.
+func (q *TollQuestion) Read(lane Lane, sets []*summary.Set) (settle func(_ Senders, late func() error) (*Toll, error), err error) {
+	r := lane.Roster()
+	t := &tollTaker{nominator: newNominator(q, r.Len()), contest: fault.NewContest(q.Faults), toll: &Toll{ByFault: make([]Totals, len(q.Faults)+1)}}
+	for _, s := range summary.Within(sets, q.Need().Ends) {
 		t.read(s)
 	}
-	for slot := range uint32(len(t.sessions)) {
-		slices.SortFunc(t.sessions[slot].intakes, func(a, b intake) int { return cmp.Compare(a.To, b.To) })
-		t.sessions[slot].participant, t.sessions[slot].tags = r.Participant(slot), r.Tags(slot)
-		t.markRemovals(&t.sessions[slot])
-		if err := cmp.Or(t.markReconnections(slot, reports), t.markLongReports(slot, reports)); err != nil {
+	for slot := range uint32(len(t.attendees)) {
+		a := &t.attendees[slot]
+		if !a.present {
+			a.nominations = nil
+			continue
+		}
+		a.Participant, a.Tags = r.Participant(slot), r.Tags(slot)
+		t.finish(a, t.contest)
+	}
+	if t.entries >= mostEntries {
+		return nil, apierr.New(apierr.TooLarge, "this room had too much trouble to sum up at once; ask about a shorter span")
+	}
+	t.readings, t.toll.Estimated = t.chooseReadings()
+	for _, one := range t.readings {
+		// A session that is too large to read is one of which nothing is known.
+		if one.rows, err = lane.Reports(one.slot, q.ends(&t.attendees[one.slot], one.of)); err != nil && !apierr.Is(err, apierr.TooLarge) {
 			return nil, err
 		}
 	}
-	if t.kept == mostMarks || t.intakes == mostMarks {
-		return nil, apierr.New(apierr.TooLarge, "this room had too much trouble to sum up at once; ask about a shorter span")
-	}
-	return t.settleAll, nil
+	return t.settle, nil
 }
 
-func (t *tollTaker) settleAll() *Toll {
-	var s *tolled
-	culprits := make([]episode.Culprit, len(t.Faults))
-	for i := range t.Faults {
-		culprits[i] = episode.Culprit{Span: t.Faults[i].Span, Takes: func(from string) bool { return t.canTake(i, s, from) }}
+func (t *tollTaker) settle(senders Senders, late func() error) (*Toll, error) {
+	if err := t.makeReadings(senders, late); err != nil {
+		return nil, err
 	}
+	t.toll.WatchedMs, t.toll.LostMs, t.toll.Hit = t.watchedMs, make([]int64, t.Grid.Steps()), make([]int, t.Grid.Steps())
 	// A lane's thousands of sessions have a few hundred sets of tags.
-	byTags := map[report.Tags]Totals{}
-	for slot := range t.sessions {
-		s = &t.sessions[slot]
-		if !s.present {
-			continue
+	byTags, typical := map[report.Tags]Totals{}, map[*reading]*reading{}
+	var losses []episode.Loss
+	for slot := range t.attendees {
+		a := &t.attendees[slot]
+		losses = losses[:0]
+		for i := range a.nominations {
+			losses = a.nominations[i].appendLosses(losses, typical)
 		}
-		var lost [][]clock.Span
-		if s.newest != 0 {
-			lost = episode.LostTime(t.marksOf(s), s.vague, culprits)
-		}
-		if !t.Victims {
-			byTags[s.tags] = byTags[s.tags].Plus(t.settle(s, lost))
-		} else if len(lost) > 0 && len(lost[0]) > 0 {
-			t.toll.Victims = append(t.toll.Victims, Victim{Participant: s.participant, Lost: lost[0]})
+		lost := t.byFault(t.contest.Divide(&a.Viewer, losses))
+		switch {
+		case t.Victims && len(lost[0]) > 0:
+			t.toll.Victims = append(t.toll.Victims, Victim{Participant: a.Participant, Lost: lost[0]})
+		case !t.Victims && a.present:
+			byTags[a.Tags] = byTags[a.Tags].Plus(t.count(a, lost))
 		}
 	}
 	for tags, totals := range byTags {
 		t.toll.addTags(tags, totals)
 	}
-	return t.toll
+	return t.toll, nil
 }
 
-// tollTaker goes through a lane's windows once, and then settles each session.
-type tollTaker struct {
-	*TollQuestion
-	ends     clock.Span
-	airtimes map[window.Stream]*episode.Airtime
-	sessions []tolled // by slot
-	// marks has all sessions' marks, in pages, and streams what they name.
-	marks   []*[marksPerPage]packedMark
-	kept    int32
-	streams []episode.Mark
-	numbers map[window.Stream]int32
-	// streamSets has, each in order, the sets of streams that the sessions' intakes name, and intakes counts those.
-	streamSets       [][]int32
-	streamSetNumbers map[string]int32
-	intakes          int
-	// unpacked is reused for one session after another.
-	unpacked []episode.Mark
-	toll     *Toll
-}
-
-// tolled is what the windows say of one session.
-type tolled struct {
-	participant    string
-	tags           report.Tags
-	present, vague bool
-	watchedMs      int64
-	// long covers its reports that are too long for the windows to date their trouble.
-	long clock.Span
-	// newest is the number of its last mark, from 1.
-	newest int32
-	// places has the relays that it was on during the faults that go by relay.
-	places []whereabouts
-	// intakes are in order of their ends, once all sets are read.
-	intakes []intake
-}
-
-// packedMark is an episode.Mark with no pointers, as a keynote has tens of millions.
-type packedMark struct {
-	span clock.Span
-	// previous is the number of the session's mark before it, or 0.
-	previous, stream        int32
-	silent, faint, unlisted bool
-	// picture says that a report booked it on a picture, and so may have dated it back.
-	picture bool
-}
-
-type whereabouts struct {
-	fault int
-	relay string
-}
-
-func (t *tollTaker) each(list *summary.Intervals, visit func(*tolled, *summary.Interval)) {
-	list.Near(t.around(), func(one *summary.Interval) bool {
-		if one.ReadBy(t.ends) && int(one.Slot) < len(t.sessions) {
-			visit(&t.sessions[one.Slot], one)
-		}
-		return true
-	})
-}
-
-// numberOf returns a stream's place in streams.
-func (t *tollTaker) numberOf(stream window.Stream) int32 {
-	number, known := t.numbers[stream]
-	if !known {
-		number = int32(len(t.streams))
-		t.numbers[stream] = number
-		t.streams = append(t.streams, episode.Mark{From: stream.From, Airtime: cmp.Or(t.airtimes[stream], new(episode.Airtime))})
+// makeReadings has the rules' reader go through the rows of each, part by part.
+func (t *tollTaker) makeReadings(senders Senders, late func() error) error {
+	byPart := make([][]*reading, t.Parts())
+	for _, one := range t.readings {
+		part := t.partOf(one.of.From)
+		byPart[part] = append(byPart[part], one)
 	}
-	return number
-}
-
-func (t *tollTaker) read(set *summary.Set) {
-	numbers := make([]int32, len(set.Streams))
-	for id, stream := range set.Streams {
-		numbers[id] = t.numberOf(stream)
-	}
-	streamSets := t.streamSetsOf(set, numbers)
-	someUnmade := slices.ContainsFunc(numbers, func(n int32) bool { return slices.ContainsFunc(t.streams[n].Airtime.Unmade, set.Covers.Overlaps) })
-	// Of an event's dozens of faults, one set is near only one or two.
-	var near []int
-	for i := range t.Faults {
-		if set.Covers.Overlaps(t.Faults[i].Span.Widen(fledWithin, 0)) {
-			near = append(near, i)
+	for part, readings := range byPart {
+		if len(readings) == 0 {
+			continue
 		}
-	}
-	t.each(&set.Watching, func(s *tolled, run *summary.Interval) {
-		shape, span := &set.Shapes[run.ID], run.Span().Widen(-summary.SeamMs, 0)
-		s.present = s.present || span.Overlaps(t.Span)
-		if len(shape.Streams) > 0 {
-			s.watchedMs += t.spread(t.toll.WatchedMs, span)
+		accounts, err := senders(part)
+		if err != nil {
+			return err
 		}
-		if run.Traits&summary.Alone != 0 {
-			s.long = s.long.Cover(span)
-		}
-		t.noteIntake(s, intake{span, streamSets[run.ID]})
-		for _, fault := range near {
-			t.notePlace(s, fault, span, set.Relays[shape.Relay])
-			t.noteUnlisted(s, fault, span, set, shape)
-		}
-		// Frames that were never made leave no mark of their own, so all who watched then are given one.
-		for i := 0; someUnmade && i < len(shape.Streams); i++ {
-			for _, unmade := range t.streams[numbers[shape.Streams[i]]].Airtime.Unmade {
-				if unmade.Overlaps(span) {
-					t.keepUnexcused(s, packedMark{span: unmade.Intersect(span), stream: numbers[shape.Streams[i]], faint: true})
-				}
+		reader := episode.NewLossReader(accounts, episode.Reads(t.Part(part)), late)
+		for _, one := range readings {
+			// Half of the time between two nominations is each one's.
+			span := one.of.Widen(joinMs/2, joinMs/2).Intersect(t.Part(part))
+			losses, err := reader.Read(account.Account{Reports: one.rows.Unpack()}, span)
+			if err != nil {
+				return err
 			}
-		}
-	})
-	note := func(s *tolled, one *summary.Interval) {
-		s.vague = s.vague || one.Traits&(summary.Vague|summary.Alone) == summary.Vague
-		if sign := one.Traits.Sign(); sign == symptom.Hurt || sign == symptom.Quiet {
-			t.keepUnexcused(s, packedMark{
-				span: one.Span(), stream: numbers[one.ID], silent: sign == symptom.Quiet, faint: one.Traits&summary.Alone != 0, picture: set.Streams[one.ID].Kind != report.Audio,
-			})
+			for i := range losses {
+				losses[i] = t.contest.Dated(&t.attendees[one.slot].Viewer, losses[i])
+			}
+			one.rows, one.losses = nil, episode.BySender(t.counted(losses, span, reader), breakingUpMs)
 		}
 	}
-	if !t.Reconnections {
-		t.each(&set.Hurts, note)
-		t.each(&set.Marks, note)
-	}
+	return nil
 }
 
-// keepUnexcused passes over the marks of tracks that were off, which in a long event are most of all.
-func (t *tollTaker) keepUnexcused(s *tolled, m packedMark) {
-	m.span = m.span.Intersect(t.around())
-	if mark := t.unpack(&m); !mark.Excused() {
-		t.keep(s, m)
-	}
-}
-
-func (t *tollTaker) keep(s *tolled, m packedMark) {
-	if t.kept == mostMarks {
-		return
-	}
-	if t.kept%marksPerPage == 0 {
-		t.marks = append(t.marks, new([marksPerPage]packedMark))
-	}
-	m.previous = s.newest
-	t.marks[t.kept/marksPerPage][t.kept%marksPerPage] = m
-	t.kept++
-	s.newest = t.kept
-}
-
-func (t *tollTaker) unpack(m *packedMark) episode.Mark {
-	mark := t.streams[m.stream]
-	mark.Span, mark.Silent, mark.Faint, mark.Unlisted = m.span, m.silent, m.faint, m.unlisted
-	return mark
-}
-
-// marksOf returns a session's marks, which are valid until the next call.
-func (t *tollTaker) marksOf(s *tolled) []episode.Mark {
-	t.unpacked = t.unpacked[:0]
-	for number := s.newest; number != 0; {
-		m := &t.marks[(number-1)/marksPerPage][(number-1)%marksPerPage]
-		if m.picture {
-			m.span = t.sinceResuming(s, m)
+// counted returns the parts of some losses that lie in a span, and that the question asks for.
+func (t *tollTaker) counted(losses []episode.Loss, span clock.Span, reader *episode.LossReader) (parts []episode.Loss) {
+	var times []clock.Span
+	for _, l := range losses {
+		if !l.Span.Overlaps(span) || t.Reconnections && l.Unlisted != episode.BetweenConnections {
+			continue
 		}
-		if !m.span.Empty() {
-			t.unpacked = append(t.unpacked, t.unpack(m))
+		times = append(times[:0], l.Span.Intersect(span))
+		// Without a sender's own reports, the question still says when they had nothing to send.
+		if !reader.Knows(l.From) {
+			times = t.airtimes[l.Stream].AppendOn(nil, times[0])
 		}
-		number = m.previous
+		for _, l.Span = range times {
+			parts = append(parts, l)
+		}
 	}
-	slices.Reverse(t.unpacked)
-	return t.unpacked
+	return parts
 }
 
-// noteUnlisted marks the time of one sender's fault in which a session took in nothing of that sender.
-func (t *tollTaker) noteUnlisted(s *tolled, fault int, span clock.Span, set *summary.Set, shape *summary.Shape) {
-	f := &t.Faults[fault]
-	if len(f.Senders) == 1 && span.Overlaps(f.Span) && !slices.ContainsFunc(shape.Streams, func(id uint32) bool { return set.Streams[id].From == f.Senders[0] }) {
-		t.keep(s, packedMark{span: span.Intersect(f.Span), stream: int32(fault), unlisted: true})
+// byFault returns the times within the span that each fault has of a session. After the last fault's come those of the session's own.
+func (t *tollTaker) byFault(shares []fault.Share) map[int][]clock.Span {
+	if len(shares) == 0 {
+		return nil
 	}
-}
-
-// A report names the relay at its end, so one who fled a failing relay at once was on it only in the fledWithin ms before.
-const fledWithin = 2 * second
-
-// notePlace notes the relay from which a session reported for some time, if a fault of that time goes by relay.
-func (t *tollTaker) notePlace(s *tolled, fault int, span clock.Span, relay string) {
-	f, place := &t.Faults[fault], whereabouts{fault, relay}
-	if (f.Relay != "" || len(f.Feeds) > 0) && span.Overlaps(f.Span.Widen(fledWithin, 0)) && !slices.Contains(s.places, place) {
-		s.places = append(s.places, place)
+	lost := map[int][]clock.Span{}
+	for _, s := range shares {
+		if s.Fault == fault.None || t.Faults[s.Fault].Private {
+			s.Fault = len(t.Faults)
+		}
+		if span := s.Span.Intersect(t.Span); !span.Empty() {
+			lost[s.Fault] = append(lost[s.Fault], span)
+		}
 	}
+	return lost
 }
 
 // spread adds the part of a time that counts to its steps, and returns its length.
-func (t *tollTaker) spread(steps []int64, span clock.Span) int64 {
-	span = span.Intersect(t.Span)
-	for step, end := t.Grid.touching(span); step < end; step++ {
-		steps[step] += t.Grid.Between(step, step+1).Intersect(span).Length()
+func (q *TollQuestion) spread(steps []int64, span clock.Span) int64 {
+	span = span.Intersect(q.Span)
+	for step, end := q.Grid.touching(span); step < end; step++ {
+		steps[step] += q.Grid.Between(step, step+1).Intersect(span).Length()
 	}
 	return span.Length()
 }
 
-// settle counts a session, which lost some times to each fault.
-func (t *tollTaker) settle(s *tolled, lost [][]clock.Span) Totals {
-	own := Totals{Sessions: 1, WatchedMs: s.watchedMs}
-	for fault, times := range lost {
-		var ms int64
-		for _, span := range times {
-			ms += t.spread(t.toll.LostMs, span)
-		}
-		if ms > 0 {
-			own.Affected, own.LostMs = 1, own.LostMs+ms
-			t.toll.ByFault[fault] = t.toll.ByFault[fault].Plus(Totals{Affected: 1, LostMs: ms})
-		}
-	}
-	person := xxhash.Sum64String(s.participant)
-	t.toll.All, t.toll.People = t.toll.All.Plus(own), append(t.toll.People, person)
-	if own.Affected > 0 {
+// count adds a session to the totals.
+func (t *tollTaker) count(a *attendee, lost map[int][]clock.Span) Totals {
+	own, person := Totals{Sessions: 1, WatchedMs: a.watchedMs}, xxhash.Sum64String(a.Participant)
+	if len(lost) > 0 {
+		own.Affected, own.LostMs = 1, t.countLost(lost)
 		t.toll.Affected = append(t.toll.Affected, person)
 	}
+	t.toll.All, t.toll.People = t.toll.All.Plus(own), append(t.toll.People, person)
 	return own
 }
 
-// canTake reports whether a fault can have cost a session a sender's streams.
-func (t *tollTaker) canTake(fault int, s *tolled, from string) bool {
-	f := &t.Faults[fault]
-	behind := func(p whereabouts) bool { return p.fault == fault && f.takesOn(p.relay, from) }
-	return slices.Contains(f.Senders, from) || slices.ContainsFunc(s.places, behind) || f.Tag != "" && s.tags.Get(f.Tag) == f.Value
+// countLost adds what a session lost to the steps and to the faults, and returns how much it is. Time that two faults took at once counts once, and they share it.
+func (t *tollTaker) countLost(lost map[int][]clock.Span) (lostMs int64) {
+	var faults []int
+	var all []clock.Span
+	var claimedMs int64
+	for fault, times := range lost {
+		faults, all, claimedMs = append(faults, fault), append(all, times...), claimedMs+episode.Covered(times)
+	}
+	counted := 0
+	for _, span := range episode.Unite(all) {
+		lostMs += t.spread(t.toll.LostMs, span)
+		first, end := t.Grid.touching(span)
+		for counted = max(counted, first); counted < end; counted++ {
+			t.toll.Hit[counted]++
+		}
+	}
+	slices.Sort(faults)
+	restMs := lostMs
+	for _, fault := range faults {
+		ownMs := episode.Covered(lost[fault])
+		ms := restMs * ownMs / claimedMs
+		t.toll.ByFault[fault] = t.toll.ByFault[fault].Plus(Totals{Affected: 1, LostMs: ms})
+		restMs, claimedMs = restMs-ms, claimedMs-ownMs
+	}
+	return lostMs
 }

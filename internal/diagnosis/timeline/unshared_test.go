@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/freezeframe/internal/diagnosis/fault"
 	"example.com/freezeframe/internal/diagnosis/rules"
-	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/report"
@@ -18,9 +18,9 @@ func TestAViewersOwnLossBesideASharedEpisodeIsListed(t *testing.T) {
 		return rules.Loss{Stream: window.Stream{From: from, Kind: kind}, Span: span, LostMs: span.Length()}
 	}
 	speech := func(from, to int64) rules.Loss { return lost("host", report.Audio, seconds{from, to}) }
-	shared := []Fault{
-		FaultOf(&verdict.Shared{Start: 40_000, End: 55_000, Senders: []string{"host"}}),
-		FaultOf(&verdict.Shared{Start: 100_000, End: 101_000, Senders: []string{"host"}}),
+	shared := []fault.Fault{
+		{Span: clock.Span{From: 40_000, To: 55_000}, Senders: []string{"host"}},
+		{Span: clock.Span{From: 100_000, To: 101_000}, Senders: []string{"host"}},
 	}
 	for name, c := range map[string]struct {
 		losses []rules.Loss

@@ -42,7 +42,7 @@ type sender struct {
 }
 
 // Finish completes a draft, unless its asker has given up. The lane may change meanwhile.
-func (a *Answer) Finish(givenUp func() error) error {
+func (a *Answer) Finish(givenUp func() error) (err error) {
 	for i := range a.senders {
 		if err := givenUp(); err != nil {
 			return err
@@ -51,8 +51,8 @@ func (a *Answer) Finish(givenUp func() error) error {
 		a.Uplinks = append(a.Uplinks, timeline.UplinkOf(s.grid, &s.Session, s.Rows.Unpack()))
 	}
 	if a.settle != nil {
-		a.Toll = a.settle()
+		a.Toll, err = a.settle()
 	}
 	a.senders, a.settle = nil, nil
-	return nil
+	return err
 }

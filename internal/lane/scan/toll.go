@@ -1,12 +1,33 @@
 package scan
 
+import (
+	"example.com/freezeframe/internal/diagnosis/timeline"
+	"example.com/freezeframe/internal/lane/account"
+)
+
 func (a *Answer) toll(q *Question, lane Lane) error {
 	if q.Toll == nil {
 		return nil
 	}
 	sets, err := lane.Windows(q.Toll.Need())
-	if err == nil {
-		a.settle, err = q.Toll.Read(lane.Roster(), sets, lane.Reports)
+	if err != nil {
+		return err
 	}
+	settle, err := q.Toll.Read(lane, sets)
+	late := givenUp(lane)
+	a.settle = func() (*timeline.Toll, error) { return settle(sendersOf(q.Toll), late) }
 	return err
+}
+
+func sendersOf(q *timeline.TollQuestion) timeline.Senders {
+	return func(part int) ([]account.Account, error) {
+		if part >= len(q.Senders) {
+			return nil, nil
+		}
+		var accounts Accounts
+		if err := accounts.UnmarshalBinary(q.Senders[part]); err != nil {
+			return nil, err
+		}
+		return accounts.Unpack(), nil
+	}
 }

@@ -152,7 +152,25 @@ func TestAnswersDependOnTheSetOfReportsAlone(t *testing.T) {
 	})
 }
 
-// The query service searches for shared episodes only where a coarser grid shows trouble.
+// uncounted is rooms that get no headcount, as if they were too large for one.
+type uncounted struct{ *Rooms }
+
+type uncountedRoom struct{ query.Room }
+
+func (r uncounted) Open(ctx context.Context, id string) (query.Room, error) {
+	room, err := r.Rooms.Open(ctx, id)
+	return uncountedRoom{room}, err
+}
+
+func (r uncountedRoom) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error) {
+	a, err := r.Room.Ask(ctx, q)
+	if err == nil && q.Crowd != nil {
+		a.Flooded = true
+	}
+	return a, err
+}
+
+// In a large room, the query service searches for shared episodes only where a coarser grid shows trouble.
 func TestTimelinesFindTheEpisodesOfAFullSearch(t *testing.T) {
 	lines, tickets := captures(t)
 	total := 0
@@ -162,11 +180,11 @@ func TestTimelinesFindTheEpisodesOfAFullSearch(t *testing.T) {
 			mustHold(rooms.Add(line))
 		}
 		for _, step := range []int64{1000, 5000, 30_000} {
-			got, err := rooms.Service().Timeline(t.Context(), id, query.View{Step: step})
+			got, err := query.New(uncounted{rooms}, rooms.End).Timeline(t.Context(), id, query.View{Step: step})
 			if err != nil {
 				t.Fatal(err)
 			}
-			want, err := rules.SharedEpisodes(wholeRoom{rooms.rooms[id].built}, got.Span)
+			want, err := rules.Inquiry{Room: wholeRoom{rooms.rooms[id].built}, Span: got.Span}.SharedEpisodes()
 			if diff := cmp.Diff(want, got.Episodes); err != nil || diff != "" {
 				t.Errorf("room %s in steps of %d ms: %v\n%s", id, step, err, diff)
 			}

@@ -1,0 +1,146 @@
+package rules
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/diagnosis/fault"
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/report"
+)
+
+// juryMarginMs around a lead is part of a juror's ticket, as they date it a little differently.
+const juryMarginMs = 2000
+
+// Testimony is what a ticket says of one fault. Those of several tickets on the same fault join into one.
+type Testimony struct {
+	verdict.Shared
+	Suspects []verdict.Blame
+	// Witnesses are those that one of the tickets lists.
+	Witnesses []verdict.Witness
+	// Tags has those of the people who are blamed or suspected.
+	Tags  map[string]report.Tags
+	Fault fault.Fault
+	// juror is the first of those who said it.
+	juror
+}
+
+// testimonyOf returns what a person's ticket on the time of a lead says of each fault then.
+func (j *jury) testimonyOf(who juror) (said []Testimony, _ error) {
+	span := who.lead.Span
+	if !who.lead.Rest {
+		span = span.Widen(juryMarginMs, juryMarginMs)
+	}
+	if who.lead.Open {
+		span.To = max(span.To, j.Span.To)
+	}
+	ticket, v, err := j.ticketOf(who.participant, span)
+	// A lead may be a small part of their episode, and the verdict on a part may differ from that on the whole.
+	if err == nil && !who.lead.Rest && len(ticket.findings) > 0 {
+		if whole := ticket.findings[0].span.Intersect(j.Span); whole.Length() > 2*whole.Intersect(span).Length() {
+			ticket, v, err = j.ticketOf(who.participant, span.Cover(whole))
+		}
+	}
+	for i := 0; i < len(ticket.findings) && err == nil; i++ {
+		f := ticket.findings[i]
+		// A juror's own audience is for that audience's tickets to tell of, unless the verdict is on it.
+		if !f.span.Overlaps(who.lead.Span) || i > 0 && f.facts.Viewer == nil {
+			continue
+		}
+		if i > 0 && f.Side != verdict.Viewer {
+			v = new(verdict.Verdict)
+			_, err = ticket.callWitnesses(v, f, listedWitnesses)
+		}
+		said = append(said, ticket.testify(f, v, who))
+	}
+	if apierr.Is(err, apierr.TooLarge) {
+		return nil, nil // one person's reports must not cost the room its episodes
+	}
+	return said, err
+}
+
+func (j *jury) ticketOf(participant string, span clock.Span) (*evaluation, *verdict.Verdict, error) {
+	room := Heeding(jurorsRoom{j.Room, participant}, episode.LateIn(j.Room))
+	ticket := newEvaluation(room, participant, span.Intersect(j.Span))
+	v, _, err := ticket.judge(Options{Others: j.Others, Audience: j.audience})
+	return ticket, v, err
+}
+
+// testify words a finding as the room's, with the counts of the verdict that is on it.
+func (q *evaluation) testify(f *finding, counted *verdict.Verdict, who juror) Testimony {
+	span, lead := f.span, who.lead
+	if dated, alike := lead.Dated(f.senders(), span); alike {
+		span.From = dated.From
+		// It may have gone on where the counts show nothing.
+		if !lead.Open {
+			span.To = dated.To
+		}
+	}
+	t := Testimony{Suspects: f.suspects, Witnesses: counted.Witnesses, Fault: q.faultOf(f), juror: who}
+	t.Fault.Span, t.Tags = span.Cover(f.span), map[string]report.Tags{}
+	for _, b := range append([]verdict.Blame{f.Blame}, f.suspects...) {
+		if who := q.Senders[b.Culprit]; who != nil && b.Side != verdict.Relay {
+			t.Tags[b.Culprit] = who.SessionAt(f.span).Session.Tags
+		}
+	}
+	t.Shared = verdict.Shared{
+		Blame: f.Blame, Start: span.From, End: span.To, Affected: counted.Affected, Compared: counted.Compared, Rule: f.rule.name, Senders: f.sendersLost(),
+		Sentence: q.wordsFor(f, counted.Affected, counted.Compared).Replace(f.rule.sentence),
+	}
+	if there := f.turnoutOn(f.facts.Link.Relay); strings.Contains(f.rule.sentence, "{on relay}") {
+		t.AffectedThere, t.ComparedThere = there.Affected, there.Compared
+	}
+	return t
+}
+
+// faultOf returns what a finding claims, and whom else its culprit can have reached.
+func (q *evaluation) faultOf(f *finding) (found fault.Fault) {
+	switch f.Side {
+	case verdict.Sender:
+		found.Senders = []string{f.Culprit}
+	case verdict.Relay:
+		found.Relay = f.Culprit
+	case verdict.Viewer:
+		found.Private = true
+	default:
+	}
+	for _, s := range f.episodes {
+		feed := fault.Feed{From: s.From, Relay: s.Link.Relay}
+		if s.Viewer != nil {
+			// A sender whose line failed both ways lost others too, and their neighbours did not.
+			alone := found.Private || f.suspected(verdict.Viewer) || f.Side == verdict.Sender && s.From != f.Culprit
+			found.Claims = append(found.Claims, fault.Claim{Participant: q.Person, Feed: feed, Span: s.Span.Intersect(fault.Aftermath(f.span)), Alone: alone})
+		}
+		if f.Side == verdict.Sender || found.Private {
+			continue
+		}
+		found.Feeds = append(found.Feeds, feed)
+		// A fault at a sender's end of the way reaches their viewers on other relays too.
+		if f.Side == verdict.Relay && !slices.Contains([]string{f.Culprit, ""}, s.StatsOf(q.Senders[s.From], s.CoreSpan()).Relay) {
+			continue
+		}
+		for _, there := range f.turnouts {
+			if 2*there.Affected >= there.Compared && there.Affected > 0 {
+				found.Feeds = append(found.Feeds, fault.Feed{From: s.From, Relay: there.Relay})
+			}
+		}
+	}
+	return found
+}
+
+// span is the listed episode's.
+func (t *Testimony) span() clock.Span { return clock.Span{From: t.Start, To: t.End} }
+
+type jurorsRoom struct {
+	Room
+	participant string
+}
+
+func (r jurorsRoom) Round(q Question) (Answer, error) {
+	q.Juror = cmp.Or(q.Juror, r.participant)
+	return r.Room.Round(q)
+}
