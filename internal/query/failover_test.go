@@ -8,7 +8,6 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/lane/clock"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/query/offline"
 )
@@ -32,9 +31,7 @@ func TestAQuickFailoverBlamesTheRelayThatFailed(t *testing.T) {
 
 // The viewers count on the healthy relay what the failing one loses of the host, who is still there.
 func TestAQuickFailoverBlamesTheLossyRelayThatTheHostIsStillOn(t *testing.T) {
-	if knownbug.Expect(t, "Inconclusive") {
-		return
-	}
+	t.Parallel()
 	expectTheFailedRelay(t, "host-stays")
 }
 

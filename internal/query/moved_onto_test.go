@@ -6,7 +6,6 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/query/offline"
 	"example.com/freezeframe/report"
@@ -91,10 +90,9 @@ func TestWhoeverMovesOntoAFailingRelayGetsThatRelay(t *testing.T) {
 }
 
 // The mover's own reports count no lost packet, and are those of somebody who has fled from a dead relay and waits for the others.
+// Only the two relays' other rooms tell.
 func TestWhoeverMovesOntoAFailingRelayGetsItThoughTheyCountNoLoss(t *testing.T) {
-	if knownbug.Expect(t, "Relay good") {
-		return
-	}
+	t.Parallel()
 	move{people: 5, moves: func(i int) bool { return i == 1 }, lost: 50, connection: report.Connected}.expectTheNewRelay(t, "a viewer who then gets nothing")
 	move{people: 6, moves: func(i int) bool { return i == 0 }, lost: 30}.expectTheNewRelay(t, "the host")
 }

@@ -16,7 +16,9 @@ type Link struct {
 	// Moved says that the same session was on another relay afterwards.
 	Moved bool
 	// Arrived says that it came to the relay as the episode began, and so cannot show when a fault there began.
-	Arrived       bool
+	Arrived bool
+	// Next is the relay that it went to as the episode began, if the episode went on there and its reports do not show which of the two failed.
+	Next          string
 	UsualRTT, RTT int64
 	// QueuedAt is when the first of its reports that shows a queue ended, and 0 if there is none or its clock is unsure.
 	QueuedAt int64
@@ -100,21 +102,25 @@ func relayDuring(a *account.Account, span clock.Span) (relay string, moved bool)
 	return relay, moved
 }
 
-// movedOnto returns the end of a session's first report from a new relay, if the episode lies on that one and not on the one that it left.
-// It does if the session left as the episode began, and then lost packets for longer than a picture takes to appear.
-// Silence shows nothing, as the other end may not be back yet from a relay that died.
-func (p *phases) movedOnto(left string, span clock.Span) (at int64, moved bool) {
+// movedAtOnce returns a session's reports from a new relay, if it went there as the episode began.
+func (p *phases) movedAtOnce(left string, span clock.Span) []*account.Placed {
 	i := slices.IndexFunc(p.during, func(r *account.Placed) bool { return r.Relay != "" && r.Relay != left })
 	if i < 0 || i > 0 && p.during[i-1].At.End > span.From+leftAtOnceMs {
-		return 0, false
+		return nil
 	}
+	return slices.DeleteFunc(slices.Clone(p.during[i:]), func(r *account.Placed) bool { return r.Relay != p.during[i].Relay })
+}
+
+// lostThere reports whether a session's reports from a new relay put the episode on that one: it lost packets there for longer
+// than a picture takes to appear. Silence shows nothing, as the other end may not be back yet from a relay that died.
+func lostThere(there []*account.Placed, span clock.Span) bool {
 	var losingMs int64
-	for _, r := range p.during[i:] {
-		if r.Relay == p.during[i].Relay && isLosing(r) {
+	for _, r := range there {
+		if isLosing(r) {
 			losingMs += r.Interval().Intersect(span).Length()
 		}
 	}
-	return p.during[i].At.End, losingMs > keyFrameMs+leftAtOnceMs
+	return losingMs > keyFrameMs+leftAtOnceMs
 }
 
 // Whoever leaves a relay within leftAtOnceMs of an episode's start did not flee from a loss of packets.
@@ -131,9 +137,12 @@ func isLosing(r *account.Placed) bool {
 func (p *phases) link(a *account.Account, span clock.Span) Link {
 	var l Link
 	l.Relay, l.Moved = relayDuring(a, span)
-	if at, moved := p.movedOnto(l.Relay, span); moved {
-		l.Relay, l.Moved = relayDuring(a, clock.Span{From: at, To: span.To})
+	switch there := p.movedAtOnce(l.Relay, span); {
+	case lostThere(there, span):
+		l.Relay, l.Moved = relayDuring(a, clock.Span{From: there[0].At.End, To: span.To})
 		l.Arrived = true
+	case len(there) > 0 && there[0].At.End+leftAtOnceMs < span.To:
+		l.Next = there[0].Relay
 	}
 	usual := make([]int64, 0, usualReports)
 	for _, r := range p.usual {

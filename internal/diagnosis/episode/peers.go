@@ -87,44 +87,6 @@ func speechIn(a *account.Account, from string, span clock.Span) (packets int64, 
 	return packets, ms+VagueErrMs >= span.Length()
 }
 
-// SpeechLostBeyond reports whether a viewer counts clearly more of a sender's speech as lost than the sender does, around the episode.
-// Speech is not sent again, so an uplink costs each viewer just the packets that it lost. Counts show that where shares of so few reports do not.
-func (s *Episode) SpeechLostBeyond(from *Sender, p *PeerLink) bool {
-	if from == nil {
-		return false
-	}
-	var sent, arrived, received int64
-	counted, around := false, s.Span.Widen(promptFeedbackMs, feedbackMs+report.DefaultDur)
-	for _, r := range from.SessionAt(s.Span).Reports {
-		for _, t := range r.Sent {
-			if t.Kind == report.Audio && blurred(&r).Overlaps(around) {
-				sent, counted = sent+max(0, count(t.Lost)), counted || t.Lost.Known()
-			}
-			if t.Kind == report.Audio && lostHeavily(t) && s.Span.Cover(r.Interval()) == s.Span {
-				arrived += count(t.Packets) - count(t.Lost)
-			}
-		}
-	}
-	for _, r := range p.account.Reports {
-		for _, t := range r.Received {
-			// A mute ends the episode and not the fault, so both counts take in the time around it.
-			if t.From == s.From && t.Kind == report.Audio && r.Interval().Overlaps(s.Span.Widen(promptFeedbackMs, promptFeedbackMs)) {
-				received += count(t.Lost)
-			}
-		}
-	}
-	margin := max(leastExplainPackets, sent*UnmistakablePercent/100)
-	if s.Span.Length() > lossyLullMs {
-		// A viewer's own stray losses add up.
-		margin = max(sent/Several, s.Span.Length()/strayMs)
-	}
-	if arrived >= 2*symptom.OrdinaryAudioPPS {
-		// Of a very heavy loss, only the little that reached the relay can be lost again.
-		margin = min(margin, max(arrived/2, s.Span.Length()/strayMs))
-	}
-	return counted && received >= sent+margin
-}
-
 // Delays returns those of the peer in the episode, and before it.
 func (p *PeerLink) Delays() (during, before Delays) {
 	for i := range p.account.Reports {

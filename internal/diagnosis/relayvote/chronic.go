@@ -190,8 +190,11 @@ func (c *Chronic) CompareRates(relay string, tallies []Tally) Control {
 		}
 	}
 	here, there := rateOf(own), rateOf(others)
+	// In a large room one bout's start hides another's end, so their number also follows from the time that they took.
+	troubledSeconds := int64(c.Compared*c.Seconds.Len()) * c.Permille / 1000
+	bouts := max(int64(c.Bouts), 2*troubledSeconds/LongestBoutSeconds)
 	switch {
-	case int64(c.Bouts)*there.rooms < leastControlBouts*here.rooms, here.singled == 0:
+	case bouts*there.rooms < leastControlBouts*here.rooms, here.singled == 0:
 		return Uncontrolled
 	case here.singled >= convictRatio*there.singled:
 		return Confined

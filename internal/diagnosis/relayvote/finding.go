@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"example.com/freezeframe/internal/diagnosis/stat"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 )
@@ -83,6 +84,8 @@ type Finding struct {
 	SinglesOut bool
 	// WithBouts counts the rooms in which somebody had a short trouble of their own, during the episode or in the half minute before it.
 	WithBouts int
+	// Coincide counts those in which such a trouble began and ended with the episode, to the second. In DarkCoincide of them nothing came at all.
+	Coincide, DarkCoincide int
 	// Witnesses has one for each of the Rooms, sorted by session. Sum is their hash.
 	Witnesses []verdict.Witness
 	Sum       verdict.WitnessSum
@@ -133,7 +136,7 @@ func judgeTable(q Question, table *Table) Finding {
 		if vote == Abstains {
 			continue
 		}
-		f.WithBouts += min(1, len(boutsIn(table.Rooms[r].Counts)))
+		f.noteBouts(table.Rooms[r], q.Episode)
 		first := int(episode.First - reads.First)
 		if alike(table.Votes[r], first, episode.Len(), q.Cut) || alike(minorityVotes(table.Rooms[r].Counts), first, episode.Len(), q.Cut) {
 			f.Alike, vote = f.Alike+1, WasHit
@@ -153,6 +156,24 @@ func judgeTable(q Question, table *Table) Finding {
 		f.Sum.Add([2]uint64{binary.LittleEndian.Uint64(hash[:]), binary.LittleEndian.Uint64(hash[8:])}, vote == WasHit)
 	}
 	return f
+}
+
+// noteBouts counts a room by its bouts.
+func (f *Finding) noteBouts(room Tally, episode clock.Span) {
+	bouts := boutsIn(room.Counts)
+	f.WithBouts += min(1, len(bouts))
+	// A vote is dated to the second, and the end of a loss a little less well than its start.
+	const startMs, endMs = 1200, 1500
+	coincides := func(b bout) bool {
+		span := Seconds{First: room.First + int64(b.first), Next: room.First + int64(b.next)}.Span()
+		return stat.Distance(span.From, episode.From) <= startMs && stat.Distance(span.To, episode.To) <= endMs
+	}
+	if i := slices.IndexFunc(bouts, coincides); i >= 0 {
+		f.Coincide++
+		if wentDark(room.Counts[bouts[i].first:bouts[i].next]) {
+			f.DarkCoincide++
+		}
+	}
 }
 
 func wentDark(counts []Counts) bool {

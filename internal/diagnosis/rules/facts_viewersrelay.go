@@ -2,6 +2,7 @@ package rules
 
 import (
 	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/diagnosis/stat"
 	"example.com/freezeframe/internal/lane/window"
 )
@@ -128,4 +129,29 @@ func mayShareQueue(f *facts) bool { return f.sender.Relay == f.Link.Relay && f.s
 func viewersPeersDelayed(f *facts) bool {
 	delays := f.delaysOn(f.Link.Relay)
 	return delays.hit > 1 && delays.most()
+}
+
+// strangersLossCoincides: in a tenth of the relay's other rooms, somebody had the same kind of loss from the same second to the same second.
+// A relay that fails a few of its people leaves no more than that. Two people's own troubles fit so well only if they are brief.
+func strangersLossCoincides(f *facts) bool {
+	const tellingMs = 5000
+	rooms := f.otherRoomsOn(f.Link.Relay)
+	if rooms == nil || f.CoreSpan().Length() < tellingMs {
+		return false
+	}
+	alike := rooms.Coincide - rooms.DarkCoincide
+	if blackout(f) {
+		alike = rooms.DarkCoincide
+	}
+	// A provider that has few people anywhere leaves the same, and then on the other relays too.
+	return votes{alike, rooms.Rooms - alike}.atLeast(alikePercent) && !f.askedControl(f.Link.Relay).OthersHit()
+}
+
+// askedControl is control, which it has the next round read if that has not been done.
+func (f *facts) askedControl(relay string) relayvote.Control {
+	e, key := f.further, f.subject(relay)
+	if _, known := e.controls[key]; !known && e.everyRelay != nil {
+		f.waits.controls, e.wantedControls = true, want(e.wantedControls, key)
+	}
+	return f.control(relay)
 }

@@ -5,6 +5,7 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
+	"example.com/freezeframe/internal/diagnosis/stat"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/window"
@@ -15,20 +16,23 @@ import (
 // A survey costs rounds, so it is asked last, and only if what has been read already gives a reason.
 
 const (
-	// unsettledPercent of a room's viewers on a relay in trouble at about one time are twice as many as have trouble of their own.
-	unsettledPercent = 2 * privatePercent
 	// From tellingWitnesses on a relay, the room itself shows whether its people are hit in turn, or always the same few.
 	tellingWitnesses = 10
-	// A chronic fault reaches inTurnPercent of the people in under a minute.
+	// A chronic fault reaches inTurnPercent of the people in under a minute. An office is seldom as many, and almost never crowdPercent.
 	inTurnPercent = 40
+	// Whoever is in trouble for ownShare times as long as the relay's people are, and for ownTroublePercent of the time, has a bad line too.
+	ownShare, ownTroublePercent = 3, 30
 	// An episode is one of a relay's bouts if it is up to boutTailMs longer than their longer ones. Up to twice as long, it may be two in a row.
 	boutTailMs = 2000
 )
 
 // heedSurveys decides again where a person's own line is blamed or suspected, and their relay may be failing people one at a time.
 func (q *evaluation) heedSurveys(findings []*finding) error {
-	if q.further.everyRelay == nil || q.Person == "" {
-		return nil // a room's shared episodes are those that hit people together
+	if q.further.everyRelay == nil {
+		return nil
+	}
+	if err := q.heedMoves(findings); err != nil || q.Person == "" {
+		return err // a room's shared episodes are those that hit people together
 	}
 	findings = slices.DeleteFunc(slices.Clone(findings), func(f *finding) bool {
 		worthASurvey := f.restsOnOwnLine() && (mayBeOneOfManyBouts(f.facts) || viewerNeverConnected(f.facts))
@@ -81,19 +85,34 @@ func (f *finding) restsOnOwnLine() bool {
 	return slices.Contains(f.suspects, viewersRelay(t)) && !slices.ContainsFunc(f.suspects, elsewhere)
 }
 
-// mayBeOneOfManyBouts: the viewer's episode is short, and many on their relay had short trouble at about that time, in this room or in others.
+// mayBeOneOfManyBouts: the episode is short, and many on the viewer's relay had short trouble at about that time, in this room or in others.
 func mayBeOneOfManyBouts(f *facts) bool {
-	if f.Span.Length() > relayvote.LongestBoutSeconds*1000 {
+	return f.Span.Length() <= 2*relayvote.LongestBoutSeconds*1000 && (otherRoomsHadBouts(f) || manyHereHadBouts(f))
+}
+
+// otherRoomsHadBouts: with this room, a third of the relay's did. It goes by the rooms that have been read, and asks for none.
+func otherRoomsHadBouts(f *facts) bool {
+	rooms := f.further.rooms[f.subject(f.Link.Relay)]
+	if rooms == nil || rooms.WithBouts == 0 {
 		return false
 	}
-	// This room is one of those with a bout.
-	if rooms := f.further.rooms[f.subject(f.Link.Relay)]; rooms != nil && rooms.Rooms+1 >= relayvote.LeastChronicRooms {
-		return rooms.WithBouts > 0 && 2*(rooms.WithBouts+1) >= rooms.Rooms+1
+	all := votes{rooms.WithBouts + 1, rooms.Rooms - rooms.WithBouts}
+	return all.hit+all.spared >= relayvote.LeastChronicRooms && all.atLeast(troubledPercent)
+}
+
+// manyHereHadBouts: more of the room's viewers on the relay were in trouble than a crowd has anyway, and not all from the same second on.
+func manyHereHadBouts(f *facts) bool {
+	troubled := func(fates [window.Classes]int) votes {
+		return votes{fates[window.Partly] + fates[window.Later] + fates[window.Already] + fates[window.Together], fates[window.Clean]}
 	}
-	// Those who were hit together with the viewer are no sign, as they may share a line.
 	fates := f.fates(f.From, on(f.Link.Relay))
-	apart := votes{fates[window.Partly] + fates[window.Later] + fates[window.Already], fates[window.Clean]}
-	return apart.hit+apart.spared >= tellingWitnesses && apart.atLeast(unsettledPercent)
+	here, elsewhere := troubled(fates), troubled(f.fates(f.From, beside(f.Link.Relay)))
+	if here.hit+here.spared < tellingWitnesses || here.hit < 2 || fates[window.Together] == here.hit {
+		return false
+	}
+	// The room's other relays show how much trouble its people have anyway.
+	usual := stat.Percent(elsewhere.hit, elsewhere.hit+elsewhere.spared)
+	return here.atLeast(2*privatePercent) || elsewhere.any() && here.atLeast(max(privatePercent, episode.Several*usual))
 }
 
 // fitsBouts reports whether the episode is no longer than so many of a relay's bouts. A far longer one has a cause of its own.
@@ -125,22 +144,24 @@ func (q *evaluation) heedChronic(findings []chronicFinding) error {
 		return err
 	}
 	for _, f := range findings {
-		if f.hitInTurn() {
-			f.result = f.judge()
+		if hit := f.hitInTurn(); hit != no {
+			f.result = f.judge(hit)
 		}
 	}
 	return nil
 }
 
-func (f *chronicFinding) judge() result {
+func (f *chronicFinding) judge(hitInTurn truth) result {
 	found := result{branch: "relay-chronic"}
 	switch {
 	case f.Control == relayvote.Uncontrolled:
 		found.rule = ruleChronicUncontrolled
 	case f.Control != relayvote.Confined:
 		found.rule = ruleChronicElsewhere
-	case !f.facts.fitsBouts(f.Chronic, 1):
-		found.rule = ruleLongerThanBouts
+	case hitInTurn == unknown:
+		found.rule = ruleChronicForSome
+	case !f.facts.fitsBouts(f.Chronic, 1), f.faredFarWorse():
+		found.rule = ruleWorseThanBouts
 	default:
 		found.Blame, found.rule = viewersRelay(f.facts), ruleChronic
 		return found
@@ -149,10 +170,24 @@ func (f *chronicFinding) judge() result {
 	return found
 }
 
-// hitInTurn reports whether many of the room's viewers on the relay lost the sender at some time or, if they are few, whether several rooms had bouts.
-func (f *chronicFinding) hitInTurn() bool {
+// faredFarWorse reports whether the viewer was in trouble for far more of the stretch than the relay's people were.
+func (f *chronicFinding) faredFarWorse() bool {
+	t := f.facts
+	read := f.Seconds.Span().Intersect(t.search.Span)
+	var troubledMs int64
+	for _, e := range t.search.Episodes {
+		if e.Viewer == t.Viewer && e.From == t.From {
+			troubledMs += e.Span.Intersect(read).Length()
+		}
+	}
+	percent := stat.Percent(troubledMs, max(read.Length(), episode.ProbeMs))
+	return percent >= ownTroublePercent && 10*percent >= ownShare*f.Permille
+}
+
+// hitInTurn is whether most of the room's viewers on the relay lost the sender at some time or, if they are few, whether several rooms had bouts.
+func (f *chronicFinding) hitInTurn() truth {
 	if f.throughout == nil {
-		return f.RoomsHit >= relayvote.LeastChronicRooms
+		return given(true, f.RoomsHit >= relayvote.LeastChronicRooms)
 	}
 	var all votes
 	for _, o := range f.throughout.Answer.Outcomes {
@@ -160,7 +195,17 @@ func (f *chronicFinding) hitInTurn() bool {
 			all = all.plus(votes{hitIn(&o) + o.Classes[window.Partly], o.Classes[window.Clean] + o.Classes[window.Grazed]})
 		}
 	}
-	return all.atLeast(inTurnPercent)
+	// One fault of the sender's reaches them all too, but at once.
+	atOnce := 2*int(slices.Max(f.throughout.Answer.Near[:])) > all.hit
+	switch {
+	case !all.atLeast(inTurnPercent):
+		return no
+	case f.RoomsHit >= relayvote.LeastChronicRooms:
+		return yes
+	case atOnce:
+		return no
+	}
+	return given(all.atLeast(crowdPercent), true)
 }
 
 var (
@@ -173,9 +218,14 @@ var (
 		sentence: "Inconclusive: either {suspects}, because the viewers on {here} lost audio or video again and again, and those on other relays did so too, though less often.",
 		missing:  ruleEchoed.missing,
 	}
-	ruleLongerThanBouts = rule{
+	ruleChronicForSome = rule{
+		name:     rulePartOfRelay.name,
+		sentence: "Inconclusive: either {suspects}, because about half of the viewers on {here} lost audio or video again and again, and they may share a network.",
+		missing:  rulePartOfRelay.missing,
+	}
+	ruleWorseThanBouts = rule{
 		name:     ruleOwnLinkToo.name,
-		sentence: "Inconclusive: either {suspects}, because the viewers on {here} lost audio or video again and again, but each time for less long than this.",
+		sentence: "Inconclusive: either {suspects}, because the viewers on {here} lost audio or video again and again, but far less than {viewer} did.",
 		missing:  ruleOwnLinkToo.missing,
 	}
 	ruleChronicUncontrolled = rule{

@@ -7,6 +7,7 @@ var nearRelaySuspect = suspect{part: rival, marks: []mark{
 	{"sender-was-answered", ruleHandshake, uplink, seen(senderAnsweredInVain)},
 	{"relay-singles-people-out", ruleContested, ownLink, seen(anyOf(blamesDownlink, senderFailedBothWays), nearRelaySinglesOut)},
 	{"rooms-in-step", ruleContested, ownLink, seen(nearRelaysRoomsWereInStep)},
+	{"strangers-coincide", ruleContested, downlink, seen(strangersLossCoincides)},
 	{"relay-failed-many-rooms", ruleContested, ownLink, seen(nearRelayFailedManyRooms)},
 	{"rooms-suffered-alike", ruleContested, ownLink, seen(nearRelaysRoomsSufferedAlike)},
 	{"rooms-yet-to-report", ruleContested, ownLink, hidden(nearRelaysRoomsMayYetConvict)},
@@ -30,7 +31,7 @@ var viewersRelaySuspect = suspect{part: viewersRelay, marks: []mark{
 	{"packets-may-be-padding", ruleLinkClean, decoder, hidden(mayBePadding, not(deviceFellBehind))},
 	{"rooms-undated", ruleUnaligned, downlink, hidden(restsOnRoomsServed, withinClocksError, not(viewerQueued))},
 	{"relay-unnamed", ruleRelayUnnamed, ownLink | audienceLinks, hidden(noRelayNamed, unnamedRelayFits)},
-	{"witnesses-moved-too", ruleMovedTogether, localRelay, seen(viewerArrived, not(blamesViewersRelay), witnessesLeftBlamedRelay)},
+	{"witnesses-moved-too", ruleMovedTogether, localRelay, seen(viewerArrived, not(blamesViewersRelay), witnessesLeftBlamedRelay, not(lostBeforeTheNewRelay))},
 	{"later-relay-failed", ruleContested, anyRelay, seen(blamesSendersRelay, senderOnOtherRelay, laterRelayMayHaveFailed)},
 	{"lost-further-on", ruleLostMore, uplink, seen(lostMoreThanTheSender, anyOf(not(viewerQueued), senderOnOtherRelay))},
 }}

@@ -129,6 +129,8 @@ func clears(v *verdict.Verdict, party verdict.Blame) bool {
 	return party.Side == verdict.Sender && v.Picture.Sender.Participant == party.Culprit && v.Picture.Sender.State == verdict.Cleared
 }
 
+func isChronic(i *incident.Incident) bool { return strings.Contains(i.Sentence, "again and again") }
+
 func noneIsClearedInItsIncident(held *trial) (flaws []string, applied int) {
 	// The ends of an episode and of an incident are each known to about a second. A party may fairly be cleared
 	// of an episode that mostly lies outside its incident, such as a minute of one viewer's bad line around a relay's blip.
@@ -142,7 +144,9 @@ func noneIsClearedInItsIncident(held *trial) (flaws []string, applied int) {
 			applied++
 			// A side is ruled out for the stream that was judged, so that speaks only of its sender and of the asker's relay.
 			onTheWay := i.Culprit == a.Picture.Sender.Participant || i.Culprit == a.room.SessionsOf(a.person)[0].RelayAt(a.Start)
-			if clears(a.Verdict, i.Blame) || onTheWay && rulesOut(a.Verdict, i.Side) {
+			// A relay that fails its own viewers one at a time costs nobody on another relay anything.
+			elsewhere := !onTheWay && isChronic(&i)
+			if clears(a.Verdict, i.Blame) && !elsewhere || onTheWay && rulesOut(a.Verdict, i.Side) {
 				flaws = append(flaws, fmt.Sprintf("during %q: %v", i.Sentence, &a))
 			}
 		}

@@ -175,11 +175,10 @@ func TestARelayWithFewRoomsThatFailsAFewIsNotTakenForTheirDownlinks(t *testing.T
 	holdOneRoom(t, "two-relays-hit-some", 5600038, 2)
 }
 
-// The fault lasts for 7 s, and is in step with one of the six other rooms. journal/bugs/relay-with-few-rooms.md says what was tried.
+// The fault lasts for 7 s, and is in step with one of the six other rooms.
 func TestARelayThatFailsAFewForSomeSecondsIsNotTakenForTheirDownlinks(t *testing.T) {
-	if !knownbug.Expect(t, "peers-spared") {
-		holdOneRoom(t, "two-relays-hit-some", 6200080, 0)
-	}
+	t.Parallel()
+	holdOneRoom(t, "two-relays-hit-some", 6200080, 0)
 }
 
 // It has 13 people there, who are too few for their tags to prove a cohort.

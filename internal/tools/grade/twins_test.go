@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query/offline"
 	"example.com/freezeframe/internal/tools/sim/scenario"
 	"example.com/freezeframe/internal/tools/sim/world"
@@ -86,16 +85,27 @@ func (r *twinRoom) firstViewersVerdict(t *testing.T) *verdict.Verdict {
 	return h.ask(t, r.viewers[0].Participant, r.span().Widen(5000, 20_000))
 }
 
-// It stands for all the rare faults of the next test, which shows that no rule can tell them from the common ones.
-func TestARelayThatFailsOneClientIsNotTakenForTheirDownlink(t *testing.T) {
-	if knownbug.Expect(t, "the side is viewer") {
-		return
+// strikeInTurn fails each of some people for 3 s in every 30, at moments of their own: through their relay, or else on their own lines.
+func (r *twinRoom) strikeInTurn(byRelay bool, people []*world.Person) {
+	for n, p := range people {
+		for from := r.Open.From + 5000 + int64(n*7%30)*1000; from < r.Open.To-5000; from += 30_000 {
+			f := r.fault(world.Downlink, world.Loss, "", p)
+			if f.Span = (world.Span{From: from, To: from + 3000}); byRelay {
+				f.Site, f.Relay, f.Client, f.Who = world.RelayOut, p.Relay, p, nil
+			}
+			r.Room.Inject(f)
+		}
 	}
-	r := newTwinRoom(t)
-	r.strikePart("a", r.viewers[:1])
-	if v := r.firstViewersVerdict(t); v.Side != verdict.Relay {
-		t.Errorf("the side is %s: %s", v.Side, v.Sentence)
+}
+
+// shutOut keeps the first viewer from ever connecting: by a fault of their relay, or else by their firewall.
+func (r *twinRoom) shutOut(byRelay bool) {
+	p := r.viewers[0]
+	f := r.fault(world.Downlink, world.Blackout, "", p)
+	if f.Span, p.Current = p.Stay(), true; byRelay {
+		f.Site, f.Relay, f.Client, f.Who = world.RelayOut, p.Relay, p, nil
 	}
+	p.Faults = []*world.Fault{f}
 }
 
 // Each line of the limits in docs/reference/rules.md is a rare fault with the very reports of a common one. See journal/twin-worlds.md.
@@ -120,6 +130,11 @@ func TestRareFaultsHaveTheReportsOfCommonOnes(t *testing.T) {
 		{"a relay fails one client", func(*twinRoom) {},
 			func(r *twinRoom) { r.strikePart("a", r.viewers[:1]) },
 			func(r *twinRoom) { r.strike(world.Downlink, world.Loss, "", r.viewers[:1]...) }, verdict.Viewer},
+		{"a relay lets its only newcomer not connect", func(r *twinRoom) { r.viewers[0].JoinedAt = r.Event },
+			func(r *twinRoom) { r.shutOut(true) }, func(r *twinRoom) { r.shutOut(false) }, verdict.Viewer},
+		{"all on one relay have bad lines, and nobody elsewhere", func(r *twinRoom) { move("b", r.viewers[:15]...) },
+			func(r *twinRoom) { r.strikeInTurn(false, r.viewers[:15]) },
+			func(r *twinRoom) { r.strikeInTurn(true, r.viewers[:15]) }, verdict.Relay},
 		{"a relay fails a few clients", func(*twinRoom) {},
 			func(r *twinRoom) { r.strikePart("a", r.viewers[:4]) },
 			func(r *twinRoom) { r.strike(world.Downlink, world.Loss, "", r.viewers[:4]...) }, verdict.Viewer},
@@ -149,8 +164,12 @@ func TestRareFaultsHaveTheReportsOfCommonOnes(t *testing.T) {
 			if !reflect.DeepEqual(rare.recording(), common.recording()) {
 				t.Error("the two recordings differ")
 			}
-			if v := common.firstViewersVerdict(t); v.Side != c.side {
+			v := common.firstViewersVerdict(t)
+			if v.Side != c.side {
 				t.Errorf("[%s] %s The common fault must get its answer, %s", v.Branch, v.Sentence, c.side)
+			}
+			if twin := rare.firstViewersVerdict(t); twin.Digest != v.Digest {
+				t.Errorf("the rare fault gets another verdict: %s", twin.Sentence)
 			}
 		})
 	}

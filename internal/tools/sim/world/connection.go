@@ -100,4 +100,20 @@ func (s *Stream) unconnected(r *report.Report) {
 	if p.Current && waited <= failsAfter {
 		r.Connection = report.Connecting
 	}
+	if p.Faults[0].AnswersChecks {
+		s.answerChecks(r)
+	}
+}
+
+// answerChecks writes that the relay answers the checks of a connection that does not come up.
+func (s *Stream) answerChecks(r *report.Report) {
+	p := s.Person
+	sinceCheck := (s.interval.To + p.checkPhase()) % p.CheckGap()
+	r.RTT = report.N(p.RTT + p.Key.With(s.interval.To-sinceCheck).Between(-2, 2))
+	if p.Current {
+		r.Responses, r.UnheardMs = report.N(0), report.N(sinceCheck/report.DefaultDur*report.DefaultDur)
+		if sinceCheck < s.interval.Length() {
+			r.Responses = report.N(1)
+		}
+	}
 }
