@@ -257,6 +257,9 @@ func (s *Sender) findStranded(stream window.Stream) (stranded, heard spans) {
 	find := s.finder(stream)
 	for _, a := range s.accounts {
 		cutOff = append(cutOff, reconnectionsIn(a, find)...)
+		if gap := s.thrownOutOf(a); !gap.Empty() && isLive(find(lastWithTracks(a))) {
+			cutOff = append(cutOff, gap)
+		}
 		for i := range a.Reports {
 			switch r := &a.Reports[i]; {
 			case !isLive(find(r)):

@@ -79,9 +79,9 @@ func (q *Search) anySender(test func(*account.Account) bool) bool {
 	return false
 }
 
-// ThrownOut returns the last report of a session of the person's that ended in the span, or shortly before, because its connection had failed, or nil.
+// ThrownOut returns the time after a session of the person's that ended in the span, or shortly before, because its connection had failed, or nil.
 // What they missed afterwards is in no report, unless another session of theirs went on at once.
-func (q *Search) ThrownOut() *account.Placed {
+func (q *Search) ThrownOut() *Unserved {
 	for i := range q.Accounts {
 		a := &q.Accounts[i]
 		if len(a.Reports) == 0 {
@@ -90,8 +90,8 @@ func (q *Search) ThrownOut() *account.Placed {
 		last := &a.Reports[len(a.Reports)-1]
 		after := clock.Span{From: last.At.End, To: last.At.End + baselineMs}.Intersect(q.Span)
 		after.To = min(after.To, after.From+LullMs)
-		if last.Last.On() && last.Connection == report.Failed && after.Length() >= NoticeMs && !q.watchesElsewhere(a, after) {
-			return last
+		if endsInFailure(a) && after.Length() >= NoticeMs && !q.watchesElsewhere(a, after) {
+			return &Unserved{Span: after, Session: &a.Session, Relay: last.Relay, Presents: sends(a)}
 		}
 	}
 	return nil

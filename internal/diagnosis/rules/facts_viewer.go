@@ -191,3 +191,6 @@ func pictureOutlastedSendersTrouble(f *facts) bool {
 func lostMany(lost, packets report.Num) bool {
 	return stat.Percent(lost.Int(), lost.Int()+packets.Int()) >= episode.PathLossPercent
 }
+
+// senderThrownOut: the episode began as a session of the sender's ended with a failed connection, which had worked until then.
+func senderThrownOut(f *facts) bool { return f.search.Senders[f.From].ThrownOutAs(f.Span) }

@@ -63,7 +63,7 @@ func (q *evaluation) explainNothing(v *verdict.Verdict, listed int) (verdict.Wit
 		}
 	case thrownOut != nil:
 		r, c = ruleThrownOut, counselInconclusive
-		v.Suspects = []verdict.Blame{relayBlame(thrownOut.Relay), {Side: verdict.Viewer, Cause: verdict.Downlink, Culprit: q.Person}}
+		v.Suspects = []verdict.Blame{relayBlame(thrownOut.Relay), q.ownNetwork(thrownOut.Presents)}
 	case deadCamera != nil:
 		r, c = ruleDeadCamera, counselInconclusive
 		words = []string{"{sender}", cmp.Or(deadCamera.Name, deadCamera.Participant)}
@@ -138,13 +138,18 @@ func (q *evaluation) stillToCome(gap clock.Span) bool {
 	return q.now != 0 && q.now <= q.Span.To && gap.From >= q.now-episode.LullMs
 }
 
+// ownNetwork is the blame on the line of the person who asks, which is an uplink if they send.
+func (q *evaluation) ownNetwork(sends bool) verdict.Blame {
+	if sends {
+		return verdict.Blame{Side: verdict.Sender, Cause: verdict.Uplink, Culprit: q.Person}
+	}
+	return verdict.Blame{Side: verdict.Viewer, Cause: verdict.Downlink, Culprit: q.Person}
+}
+
 // judgeUnserved judges a person who got no stream at all.
 func (q *evaluation) judgeUnserved(v *verdict.Verdict, u *episode.Unserved) (rule, counsel, error) {
 	v.Start, v.End, v.Affected = u.Span.From, u.Span.To, 1
-	network := verdict.Blame{Side: verdict.Viewer, Cause: verdict.Downlink, Culprit: q.Person}
-	if u.Presents {
-		network = verdict.Blame{Side: verdict.Sender, Cause: verdict.Uplink, Culprit: q.Person}
-	}
+	network := q.ownNetwork(u.Presents)
 	found, err := q.heedNewcomers(u, network)
 	if err != nil || found.branch == "" {
 		r, c := q.blameUnserved(v, u, network)
@@ -201,6 +206,11 @@ var (
 		name:     ruleUnattached.name,
 		sentence: "Inconclusive: {viewer}'s session ended because its connection failed, and nothing shows whether their relay or their own link ended it.",
 		missing:  "the relay's own record of why it closed the connection",
+	}
+	ruleSenderThrownOut = rule{
+		name:     ruleThrownOut.name,
+		sentence: "Inconclusive: either {suspects}, because {viewer} lost {sender}'s {media} when {sender}'s session ended with a failed connection, and nothing shows which of the two ended it.",
+		missing:  ruleThrownOut.missing,
 	}
 	ruleAwaited = rule{
 		name:     ruleUplink.name,

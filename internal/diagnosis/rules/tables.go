@@ -20,6 +20,7 @@ const (
 // and stops at the first part that the evidence convicts.
 var viewerTable = slices.Concat(
 	table{{nil, []row{
+		{"sender-thrown-out", all{senderThrownOut}, either(sendersUplink, sendersRelay), ruleSenderThrownOut},
 		{"no-picture-on-many-devices", all{troubleWasWidespread, packetsGaveNoPicture, lostForLong, not(senderLostPackets)}, blame(viewersDevice), ruleManyDecoders},
 		{"undecodable", all{anyOf(playedTooSlowly, nothingDecoded), streamUndecodable}, either(sendersDevice, viewersDevice), ruleUndecodable},
 		{"no-picture-on-one-device", all{packetsGaveNoPicture, lostOtherSenders, peersGotThePicture}, blame(viewersDevice), ruleDecoder},

@@ -1,0 +1,97 @@
+package query_test
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+
+	"example.com/freezeframe/internal/diagnosis/incident"
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/query"
+	"example.com/freezeframe/internal/query/offline"
+	"example.com/freezeframe/report"
+)
+
+// addStay adds a session on the relay "r" from one second to another. Its reports are those of a working connection with no track, as edit leaves them.
+func addStay(rooms *offline.Rooms, room string, who int, from, to int64, edit func(r *report.Report, second int64)) {
+	s := report.Session{ID: fmt.Sprint("s-", who, "-", from), Participant: person(who), Role: report.Viewer, JoinedAt: at(from)}
+	orPanic(0, rooms.AddSession(room, &s))
+	for second := from; second < to; second++ {
+		end := at(second + 1)
+		r := &report.Report{
+			Seq: second - from, T: end, Relay: "r", RTT: report.N(30 + second%3), Connection: report.Connected, Last: report.FlagIf(second == to-1),
+			Clock: []report.Exchange{{Sent: end - 20, Server: end - 10, Received: end}},
+		}
+		edit(r, second)
+		orPanic(0, rooms.AddReport(room, s.ID, r))
+	}
+}
+
+func neverConnects(r *report.Report, _ int64) { r.RTT, r.Connection = 0, report.Failed }
+
+func TestOnlyARelayThatNobodyReachesIsBlamedForIt(t *testing.T) {
+	t.Parallel()
+	silent := []report.Received{{Track: "mic", From: "host", Kind: report.Audio, Packets: report.N(0)}}
+	for name, c := range map[string]struct {
+		// Three of the 24 in each of four rooms never connect. This is what the rest do.
+		rest   func(*report.Report, int64)
+		blamed bool
+	}{
+		"nobody connects":               {neverConnects, true},
+		"the rest wait for their hosts": {func(*report.Report, int64) {}, false},
+	} {
+		rooms := offline.New(offline.Options{})
+		for n := range 4 * 24 {
+			edit := c.rest
+			if n%24 < 3 {
+				edit = neverConnects
+			}
+			addStay(rooms, fmt.Sprint(n/24), n%24, 0, 90, edit)
+		}
+		v := orPanic(rooms.Service().Verdict(t.Context(), "0", person(0), clock.Span{From: at(0), To: at(60)}, query.Options{}))
+		all := orPanic(rooms.Incidents(t.Context(), &incident.Filter{Span: clock.Always, Limit: math.MaxInt}))
+		if (v.Culprit == "r") != c.blamed || (len(all) == 1) != c.blamed {
+			t.Errorf("%s: %s The incidents are %+v", name, v.Sentence, all)
+		}
+	}
+
+	muted := offline.New(offline.Options{})
+	for n := range 4 * 6 {
+		addStay(muted, fmt.Sprint(n/6), n%6, 0, 90, func(r *report.Report, _ int64) { r.Received = silent })
+	}
+	if all := orPanic(muted.Incidents(t.Context(), &incident.Filter{Span: clock.Always, Limit: math.MaxInt})); len(all) > 0 {
+		t.Errorf("rooms that are muted from the start have the incidents %+v", all)
+	}
+}
+
+func TestAViewerLosesAHostWhoIsThrownOutButNotOneWhoLeaves(t *testing.T) {
+	t.Parallel()
+	const ends = 40
+	for _, awayFor := range []int64{2, 4, 9, 25} {
+		for _, ending := range []report.Connection{report.Failed, report.Connected} {
+			rooms, back := offline.New(offline.Options{}), ends+awayFor
+			mic := func(second int64) report.Sent {
+				return report.Sent{Track: fmt.Sprint("mic-", second < ends), Kind: report.Audio, Packets: report.N(50), Lost: report.N(0)}
+			}
+			sends := func(r *report.Report, second int64) {
+				if r.Sent = []report.Sent{mic(second)}; second == ends-1 {
+					r.Connection = ending
+				}
+			}
+			addStay(rooms, "room", 0, 0, ends, sends)
+			addStay(rooms, "room", 0, back, 120, sends)
+			addStay(rooms, "room", 1, 0, 120, func(r *report.Report, second int64) {
+				if second < ends || second >= back {
+					r.Received = []report.Received{receivedOf(0, mic(second), false)}
+				}
+			})
+			v := orPanic(rooms.Service().Verdict(t.Context(), "room", person(1), clock.Span{From: at(20), To: at(80)}, query.Options{}))
+			suspected := slices.ContainsFunc(v.Suspects, func(b verdict.Blame) bool { return b.Culprit == "r" }) && v.Start == at(ends) && v.End == at(back)
+			if ending == report.Failed && !suspected || ending == report.Connected && v.Side != verdict.None {
+				t.Errorf("away for %d s after a connection that is %v: %s", awayFor, ending, v.Sentence)
+			}
+		}
+	}
+}
