@@ -284,4 +284,4 @@ The checker caught a lost report, a duplicate, a late mark, a changed digest and
 | `--seed 7 --faults 8 --only overload,pause,rolling-restart,cut-edge,slow-disks,outage-refusing,isolate` broke `prompt`, `seamless` and `overload`, about a thousand times each | The machine's load was 100 to 500, and the run was not repeated on an idle one. Its early finals were [a real bug](bugs/newcomer-at-cut-off-gateway.md), and are gone |
 | One of 15,723 timelines had other episodes than its replay, with no fault | It was provisional. The record keeps only hashes, so it does not show which of the two was wrong. That build read a control for a keynote's lost senders, which the replay lacks, and [that is undone](bugs/relay-with-few-rooms.md) |
 | Two finals said "no episode" of a real one, in an hour of the wide mix | Neither came back in 95 more minutes |
-| Relays' watermarks stood still for about 240 s | Changes of members and outages followed each other without a pause. It was not looked into |
+| Relays' watermarks stood still for about 240 s | Changes of members and outages followed each other without a pause. [A later trial](bugs/watermarks-stood-for-four-minutes.md) gave that figure with a dead gateway whose lapse the outages stretched |

@@ -46,7 +46,7 @@ The wrong guess was that only time can part the two runs. The second has an oper
 | the name in place of the probe and the wait | `TestAPeerBehindAFirewallThatRefusesLetsNoRolledBackCopyThrough` passes, and a vouch is taken at once: `TestAVouchThatNamesTheHolderAsStoppedIsTakenAtOnce` |
 | no lapse | `TestACopyWhoseMachineWasLongSilentNeedsNoOperatorBesideADeadPeer` passes |
 
-An operator who cannot reach C need do nothing: `TestAGroupWhoseVouchWasRefusedResumesWhenTheCutHeals`. The wide simulation's operator now vouches blindly half of the time, and otherwise stops the holder first. It passed 300 seeds with vouches in each.
+An operator who cannot reach C need do nothing: `TestAGroupWhoseVouchWasRefusedResumesWhenTheCutHeals`. The wide simulation's operator now vouches blindly half of the time, and otherwise stops the holder first. It passed 300 seeds with vouches in each, and 500 with vouches in every other.
 
 **The upgrade.** A node of 4.0.0 still takes a vouch after its wait, and counts on the lapse. So holds lapse as before until cluster version 7: `TestAHoldLapsesWhileACopyOfRelease4MayCountOnThat`. A flag in the anchor would have ended the lapse sooner, but a node may go back to 4.0.0 after it has sent one. On real processes, the printed command brought back all 30 reports with the vouched node on either release and its holder on the other.
 
