@@ -56,6 +56,18 @@ func (v *viewing) faintIn(span clock.Span) bool {
 	return false
 }
 
+// frozeAsItBegan reports whether a picture lost packets in its first moments, and its browser booked long freezes then.
+// The wait for a first picture is excused, but it loses no packets.
+func (v *viewing) frozeAsItBegan(span clock.Span) bool {
+	return v.Kind == report.Video && slices.ContainsFunc(v.starting, func(start clock.Span) bool {
+		var lost, frozenMs int64
+		for _, b := range v.within(start.Widen(0, report.DefaultDur).Intersect(span)) {
+			lost, frozenMs = lost+count(b.Lost), frozenMs+max(0, count(b.Frozen))
+		}
+		return lost >= leastExplainPackets && frozenMs >= plainMs
+	})
+}
+
 // missedSpeech reports whether a second of speech was sent while not one packet of it came. Each of those reports may lie near a pause, which excuses it.
 func (v *viewing) missedSpeech(span clock.Span, from *Sender) bool {
 	if v.Kind != report.Audio || from == nil {
@@ -160,7 +172,7 @@ func (v *viewing) undatedIn(span clock.Span) bool {
 // noteDoubts looks at what is left of the measured viewings of a person who has no episode.
 func (q *Search) noteDoubts(sessions [][]*viewing) {
 	for _, v := range slices.Concat(sessions...) {
-		q.Faint, q.unshown = q.Faint || v.faintIn(q.Span), q.unshown || v.unshownIn(q.Span, q.Senders[v.From])
+		q.Faint, q.unshown = q.Faint || v.faintIn(q.Span) || v.frozeAsItBegan(q.Span), q.unshown || v.unshownIn(q.Span, q.Senders[v.From])
 		q.silentMicrophone = q.silentMicrophone || v.missedSilentMicrophone(q.Span, q.Senders[v.From])
 		q.BesideSwitch = q.BesideSwitch || v.lostBesideSwitch(q.Span, q.Senders[v.From])
 		q.MissedSlides = q.MissedSlides || v.missedSlides(q.Span, q.Senders[v.From])

@@ -10,7 +10,6 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/query/offline"
 )
@@ -91,9 +90,6 @@ func TestRecordedCases(t *testing.T) {
 
 // Bob's downlink is back, and his browser, which had stopped sending for want of answers, has yet to resume.
 func TestATicketOnTheSecondsAfterADeadDownlinkNamesIt(t *testing.T) {
-	if knownbug.Expect(t, "bob's side") {
-		return
-	}
 	rooms, span := loadCase(t, "../../../testdata/cases/livekit-adapter-dead-downlink"), clock.Span{From: 1799533360434, To: 1799533365434}
 	if v := must(rooms.Service().Verdict(t.Context(), "dead-downlink-12", "bob", span, query.Options{}))(t); v.Cause != verdict.Downlink {
 		t.Error(v.Sentence)

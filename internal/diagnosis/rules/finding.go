@@ -115,6 +115,7 @@ func (q *evaluation) classify(groups []*episode.Group) ([]*finding, error) {
 		f.date()
 		return !q.concerns(f) || vaguelyPlaced(f.facts) && f.span.From >= q.Span.To
 	})
+	heedDeadDownlink(findings)
 	findings = combine(findings)
 	for _, f := range findings {
 		if f.relayUnproven() && !f.capped {
