@@ -79,7 +79,7 @@ func (h *Group) byArrival(s *Episode) contrast {
 }
 
 func (s *Episode) arrival() contrast {
-	var dark, lossy, came []clock.Span
+	var dark, idle, lossy, came []clock.Span
 	for _, l := range s.seconds {
 		switch percent := stat.Percent(l.LostMs, l.Span.Length()); {
 		case percent >= decodedPercent:
@@ -91,8 +91,10 @@ func (s *Episode) arrival() contrast {
 	for _, v := range ofSender(s.viewings, s.From) {
 		for _, b := range v.within(s.Span) {
 			switch {
+			case b.Dark() && (b.excused || b.lostMs == 0):
+				idle = append(idle, b.span)
 			case b.excused:
-			case b.Dark() && b.lostMs > 0:
+			case b.Dark():
 				dark = append(dark, b.span)
 			case b.Loss() == symptom.Lossy, b.Kind == report.Audio && b.lostMs > 0 && !b.Lost.Known():
 				lossy = append(lossy, b.span)
@@ -103,6 +105,11 @@ func (s *Episode) arrival() contrast {
 		}
 	}
 	outage := unite(dark).minus(unite(came)).bridge(VagueErrMs)
+	if len(outage) > 1 {
+		// A mute or a pause in the middle of an outage does not end it.
+		between := spans{outage[0].Cover(outage[len(outage)-1])}
+		outage = unite(slices.Concat(outage, unite(idle).minus(unite(came)).within(between))).bridge(VagueErrMs)
+	}
 	// The reports at an outage's edges book its packets as lost.
 	return contrast{outage, unite(lossy).bridge(twoReportsMs).minus(outage.widen(report.DefaultDur))}
 }

@@ -174,7 +174,7 @@ func (q *Search) noteDoubts(sessions [][]*viewing) {
 	for _, v := range slices.Concat(sessions...) {
 		q.Faint, q.unshown = q.Faint || v.faintIn(q.Span) || v.frozeAsItBegan(q.Span), q.unshown || v.unshownIn(q.Span, q.Senders[v.From])
 		q.silentMicrophone = q.silentMicrophone || v.missedSilentMicrophone(q.Span, q.Senders[v.From])
-		q.BesideSwitch = q.BesideSwitch || v.lostBesideSwitch(q.Span, q.Senders[v.From])
+		q.BesideSwitch = q.BesideSwitch || v.lostBesideSwitch(q.Span, q.Senders[v.From]) || v.failedInMargins(q.Span, q.Senders[v.From])
 		q.MissedSlides = q.MissedSlides || v.missedSlides(q.Span, q.Senders[v.From])
 		q.Undated = q.Undated || v.undatedIn(q.Span)
 		q.MissedSpeech = q.MissedSpeech || v.missedSpeech(q.Span, q.Senders[v.From])
@@ -186,6 +186,9 @@ func (q *Search) SentLossy() bool {
 	own := q.Senders[q.Person]
 	return own != nil && slices.ContainsFunc(q.watched, func(stream window.Stream) bool {
 		return slices.ContainsFunc(own.accounts, func(a *account.Account) bool {
+			if overflowedIn(a, stream.Track, q.Span) {
+				return true
+			}
 			if stream.Kind != report.Audio {
 				return lostHeavilyIn(a, stream.Track, q.Span)
 			}
@@ -196,10 +199,17 @@ func (q *Search) SentLossy() bool {
 
 // lostHeavilyIn reports whether a track lost a fifth of its packets in two reports running. Sending so many again takes time.
 func lostHeavilyIn(a *account.Account, track string, span clock.Span) bool {
-	heavy := 0
+	heavy, onUntil := 0, clock.Always.From
 	for i := range a.Reports {
 		r := &a.Reports[i]
-		if t := sentIn(r, track); t == nil || t.EverMuted() || !span.Contains(r.At.End) || r.At.End < span.From+feedbackMs || !t.Packets.Known() || !lostHeavily(*t) {
+		t := sentIn(r, track)
+		if t != nil && !t.EverMuted() {
+			onUntil = r.At.End
+		}
+		// A sender hears of a loss late, perhaps after it has switched the track off.
+		wasOn := r.At.End <= onUntil+promptFeedbackMs+VagueErrMs
+		inSpan := span.Contains(r.At.End) && r.At.End >= span.From+feedbackMs
+		if t == nil || !wasOn || !inSpan || !t.Packets.Known() || !lostHeavily(*t) {
 			heavy = 0
 		} else {
 			heavy++
@@ -209,6 +219,17 @@ func lostHeavilyIn(a *account.Account, track string, span clock.Span) bool {
 		}
 	}
 	return false
+}
+
+// overflowedIn reports whether a track lost packets while the sender waited in a queue. A switch may have left too little of it to find an episode by.
+func overflowedIn(a *account.Account, track string, span clock.Span) bool {
+	way := Link{UsualRTT: leastRTT(a)}
+	return slices.ContainsFunc(a.Reports, func(r account.Placed) bool {
+		t := sentIn(&r, track)
+		way.RTT = count(r.RTT)
+		inSpan := span.Contains(r.At.End) && r.Interval().From >= span.From+feedbackMs+min(int64(r.At.Err), window.Blur)
+		return inSpan && t != nil && count(t.Packets) > 0 && count(t.Lost) >= leastExplainPackets && way.Queued()
+	})
 }
 
 func lostSpeechIn(a *account.Account, track string, span clock.Span) bool {

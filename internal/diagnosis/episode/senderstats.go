@@ -325,15 +325,22 @@ func (t *SenderStats) readOutput(track *report.Sent, p *phases, span clock.Span)
 	// series returns the usual rate, the least during the episode, and the mean, weighted by overlap.
 	series := func(of func(*report.Sent) report.Num) (usual, least, mean int64, known bool) {
 		before := make([]int64, 0, usualReports)
+		// A report in which the track came on counts only a part of its time.
+		wasOff := false
+		onThroughout := func(sent *report.Sent) bool {
+			cameOn := wasOff
+			wasOff = sent != nil && sent.Muted.On()
+			return sent != nil && !sent.EverMuted() && !cameOn
+		}
 		for _, r := range p.usual {
-			if sent := sentIn(r, track.Track); sent != nil && of(sent).Known() && !sent.Muted.On() {
+			if sent := sentIn(r, track.Track); onThroughout(sent) && of(sent).Known() {
 				before = append(before, rate(of(sent), r.Interval().Length()))
 			}
 		}
 		least = 1 << 62
 		var weight int64
 		for _, r := range p.during {
-			if sent := sentIn(r, track.Track); sent != nil && of(sent).Known() && !sent.Muted.On() {
+			if sent := sentIn(r, track.Track); onThroughout(sent) && of(sent).Known() {
 				value, ms := min(mostCount, rate(of(sent), r.Interval().Length())), 1+r.Interval().Intersect(span).Length()
 				least, mean, weight = min(least, value), mean+value*ms, weight+ms
 			}

@@ -142,6 +142,41 @@ func (v *viewing) lostBesideSwitch(span clock.Span, from *Sender) bool {
 	})
 }
 
+// failedInMargins reports whether a picture's excused reports show a fault that no switch causes, of the sender's or of the viewer's.
+// Either whole frames came and were not decoded, or it stood still and lost packets that its sender lost too.
+func (v *viewing) failedInMargins(span clock.Span, from *Sender) bool {
+	if v.Kind != report.Video || len(v.excuses) == 0 {
+		return false
+	}
+	var lagging int
+	var undecodedMs, lostMs int64
+	for _, b := range v.within(span) {
+		if v.excuses.Overlap(b.span) == 0 || b.Dur > vagueDurMs {
+			continue
+		}
+		if b.lagging() && !v.returnsFromBackground(b) {
+			framesPerMs := max(b.usual.frames, rate(b.Arrived, b.Dur), ordinaryFPS*1000) // in millionths
+			lagging, undecodedMs = lagging+1, undecodedMs+1_000_000*(count(b.Arrived)-count(b.Decoded))/framesPerMs
+		}
+		if b.Stalled() && count(b.Lost) >= leastExplainPackets && from.strainedAround(b.span) {
+			lostMs += b.Dur
+		}
+	}
+	return lagging > 1 && undecodedMs >= plainMs || lostMs >= NoticeMs
+}
+
+// returnsFromBackground reports whether the app was hidden in a sample or just before it. It may then get frames that it does not decode.
+func (v *viewing) returnsFromBackground(b *sample) bool {
+	return slices.ContainsFunc(v.account.Reports, func(r account.Placed) bool {
+		return r.Hidden.On() && r.Interval().Widen(0, keyFrameMs).Overlaps(b.span)
+	})
+}
+
+// strainedAround reports whether the sender heard of lost packets, or waited in a queue, in a span or just after it. The sender may be nil.
+func (s *Sender) strainedAround(span clock.Span) bool {
+	return s != nil && strainedDuring(s.SessionAt(span), span)
+}
+
 // sending is the time of a sender's reports that end with a stream on, that have speech and no switch, and that book heavy loss.
 type sending struct{ on, spoken, losing spans }
 

@@ -172,8 +172,9 @@ func senderReactedAtOnce(f *facts) bool {
 	fewerFrames := s.FramesFell && s.BackedOff && s.LossPercent < episode.MostPercent && !s.LimitedByCPU
 	cutBack := s.ThrottledAtOnce || partial && (s.CutAtOnce || fewerFrames)
 	// A cap lets some packets through, and a sender that was losing them already had time to react.
-	prompt := cutBack && s.LossPercent < wholePercent && !s.StrainedLately
-	starved := senderStarved(f) && s.Strained && (!s.StrainedLately || !brief(f))
+	someGotThrough := s.LossPercent < wholePercent
+	prompt := cutBack && someGotThrough && !s.StrainedLately
+	starved := senderStarved(f) && s.Strained && (partial || someGotThrough) && (!s.StrainedLately || !brief(f))
 	return (prompt || starved) && !senderWentDeaf(f)
 }
 

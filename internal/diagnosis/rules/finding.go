@@ -187,9 +187,14 @@ func (f *finding) ranBeneath(phase *finding) bool {
 	if f.Cause != verdict.Downlink || phase.Cause != verdict.Uplink || then.Viewer != own.Viewer || !slices.Contains(f.senders(), then.From) {
 		return false
 	}
-	adjoins := f.span.Widen(firstMomentMs, firstMomentMs).Overlaps(phase.span) && f.span.Intersect(phase.span).Length() < firstMomentMs
+	if f.span.Intersect(phase.span).Length() >= firstMomentMs {
+		return false
+	}
+	adjoins := f.span.Widen(firstMomentMs, firstMomentMs).Overlaps(phase.span)
 	lostMore := then.HarmPercent >= max(own.HarmPercent, then.sender.LossPercent+strayLossPercent)
-	return adjoins && (lostMore || viewerQueued(own) && viewerQueued(then))
+	// A hidden tile can part the two, and a queue that is older than the phase is in its usual round trip.
+	queueStood := viewerQueued(own) && shareOf(own.Viewer.Reports, f.span.Cover(phase.span), queuedAbove(own.Link.UsualRTT)) >= wholePercent
+	return queueStood || adjoins && (lostMore || viewerQueued(own) && viewerQueued(then))
 }
 
 // concerns reports whether a finding is an episode of the person, or of the room.

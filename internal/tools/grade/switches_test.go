@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query/offline"
 	"example.com/freezeframe/internal/tools/sim/scenario"
 	"example.com/freezeframe/internal/tools/sim/truth"
@@ -80,9 +79,6 @@ func TestALossInTheWaitForAKeyFrameIsNotHidden(t *testing.T) {
 
 // A decoder stalls for the second or two between two switches, and a stopped relay is taken for the uplink of a camera that has just come on.
 func TestSwitchesHideNothingInTheHardestRooms(t *testing.T) {
-	if knownbug.Expect(t, "No episode") {
-		return
-	}
 	holdWithSwitches(t, kindsOf(t, "slow-decoder")[0], 19, 10)
 	holdWithSwitches(t, kindsOf(t, "slow-decoder")[0], 86, 10)
 	holdWithSwitches(t, kindsOf(t, "sfu-stop")[0], 54, 12)
