@@ -172,6 +172,30 @@ func (q *Search) bySendersLine(s *Episode, arrival contrast) (line, queue contra
 	return contrast{with, well.minus(with.widen(switchMs))}, queue
 }
 
+// bookedOutages returns the times in which none of the sender's speech reached their relay. An outage is booked at once,
+// when it is over, and reaches back by as long as the sender took to send so many packets.
+func (q *Search) bookedOutages(s *Episode) spans {
+	from := s.Source(q.Senders[s.From])
+	if from == nil {
+		return nil
+	}
+	var outages []clock.Span
+	reports := from.SessionAt(s.Span).Reports
+	for i := range reports {
+		lost := sentOf(&reports[i], report.Audio).lost
+		if lost < 2*symptom.OrdinaryAudioPPS || reports[i].At.Err > VagueErrMs || savedUp(from.SessionAt(s.Span), i) {
+			continue
+		}
+		first := i
+		for ; first > 0 && lost > 0; first-- {
+			lost -= sentOf(&reports[first-1], report.Audio).sent
+		}
+		// It ended up to promptFeedbackMs before it was booked, and the count is rounded up to whole reports.
+		outages = append(outages, clock.Span{From: reports[first].At.End, To: reports[i].At.End - promptFeedbackMs})
+	}
+	return unite(slices.DeleteFunc(outages, clock.Span.Empty))
+}
+
 // cappedDuring returns the times of an episode in which its sender both waited in a queue and lost packets, in several reports.
 // The end of an outage leaves that in one or two, which book its loss and the check that it held up.
 func (q *Search) cappedDuring(s *Episode) spans {

@@ -43,6 +43,8 @@ func (q *Search) phasesOf(h *Group, s *Episode) []*Episode {
 	failed := unite(slices.Concat(arrival.with, arrival.without, encoder.with, s.frozenAudience())).bridge(twoReportsMs)
 	line, queue := q.bySendersLine(s, arrival)
 	audience, everybody := h.byAudience(s)
+	// Nobody is spared an outage of the sender's. A witness only seems so while their tile is hidden, or the sender is silent.
+	audience.without = audience.without.minus(q.bookedOutages(s))
 	// The others' pictures stay frozen until a key frame, after the sender's line is well again.
 	wake := wakeOf(line.with).minus(line.with).minus(audience.without)
 	audience.with = audience.with.minus(line.without.within(wakeOf(arrival.with))).minus(wake)

@@ -143,14 +143,16 @@ func (v *viewing) lostBesideSwitch(span clock.Span, from *Sender) bool {
 }
 
 // failedInMargins reports whether a picture's excused reports show a fault that no switch causes, of the sender's or of the viewer's.
-// Either whole frames came and were not decoded, or it stood still and lost packets that its sender lost too.
+// Either whole frames came and were not decoded, or it lost packets or froze anew while its sender was in trouble.
 func (v *viewing) failedInMargins(span clock.Span, from *Sender) bool {
 	if v.Kind != report.Video || len(v.excuses) == 0 {
 		return false
 	}
 	var lagging int
-	var undecodedMs, lostMs int64
-	for _, b := range v.within(span) {
+	var undecodedMs int64
+	var before, b *sample
+	for _, next := range v.within(span) {
+		before, b = b, next
 		if v.excuses.Overlap(b.span) == 0 || b.Dur > vagueDurMs {
 			continue
 		}
@@ -158,11 +160,14 @@ func (v *viewing) failedInMargins(span clock.Span, from *Sender) bool {
 			framesPerMs := max(b.usual.frames, rate(b.Arrived, b.Dur), ordinaryFPS*1000) // in millionths
 			lagging, undecodedMs = lagging+1, undecodedMs+1_000_000*(count(b.Arrived)-count(b.Decoded))/framesPerMs
 		}
-		if b.Stalled() && count(b.Lost) >= leastExplainPackets && from.strainedAround(b.span) {
-			lostMs += b.Dur
+		// A freeze ends with a frame, so one that is booked after a report with frames began once the picture was back.
+		frozeAnew := before != nil && count(before.Decoded) > 0 && count(b.Frozen) >= NoticeMs && count(b.Frozen) <= b.Dur+before.Dur
+		lostPackets := b.Stalled() && count(b.Lost) >= leastExplainPackets
+		if (frozeAnew || lostPackets) && from.troubledAround(v.Stream, b.span) {
+			return true
 		}
 	}
-	return lagging > 1 && undecodedMs >= plainMs || lostMs >= NoticeMs
+	return lagging > 1 && undecodedMs >= plainMs
 }
 
 // returnsFromBackground reports whether the app was hidden in a sample or just before it. It may then get frames that it does not decode.
@@ -172,9 +177,13 @@ func (v *viewing) returnsFromBackground(b *sample) bool {
 	})
 }
 
-// strainedAround reports whether the sender heard of lost packets, or waited in a queue, in a span or just after it. The sender may be nil.
-func (s *Sender) strainedAround(span clock.Span) bool {
-	return s != nil && strainedDuring(s.SessionAt(span), span)
+// troubledAround reports whether the sender lost packets, waited in a queue or was short of CPU about a span. The sender may be nil.
+func (s *Sender) troubledAround(stream window.Stream, span clock.Span) bool {
+	if s == nil {
+		return false
+	}
+	slow := timesWhen(s.outputOf(stream), func(o *output) bool { return o.limited == report.LimitCPU && o.thin() })
+	return strainedDuring(s.SessionAt(span), span) || slow.Overlap(span.Widen(promptFeedbackMs, 0)) > 0
 }
 
 // sending is the time of a sender's reports that end with a stream on, that have speech and no switch, and that book heavy loss.

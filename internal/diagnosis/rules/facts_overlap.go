@@ -1,9 +1,12 @@
 package rules
 
 import (
+	"slices"
+
 	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/diagnosis/stat"
+	"example.com/freezeframe/internal/lane/clock"
 )
 
 // Facts about two faults in the same seconds. The room sees them as one episode, with the marks of both.
@@ -54,4 +57,49 @@ func queueMayBeRelays(f *facts) bool {
 		return !senderLostPackets(f)
 	}
 	return sendersRelayTroubled(f) && !sendersRelayWorked(f)
+}
+
+// sendersViewersFaredApart: those on the sender's relay had trouble of another time or kind than the viewer, who is on another.
+// One fault before the fan-out treats both alike, so the viewer's relay may have had its own.
+func sendersViewersFaredApart(f *facts) bool {
+	if !senderOnOtherRelay(f) || f.count(f.From, on(f.sender.Relay)).hit < 2 {
+		return false
+	}
+	if sendersRelaysViewersBeganApart(f) {
+		return true
+	}
+	if !blackout(f) {
+		return false
+	}
+	// The viewer got nothing, so the stream's speech cannot have reached the others through the same fault.
+	var heard votes
+	for _, p := range f.peerLinks(f.sender.Relay) {
+		if own, theirs := f.SpeechBeside(&p); theirs > episode.Several*own+tellingPackets/episode.Several {
+			heard.hit++
+		} else {
+			heard.spared++
+		}
+	}
+	return heard.hit > 1 && heard.most()
+}
+
+// peersLostTouch: most others on the sender's relay heard nothing from it, for most of what the ticket asks about. No uplink does that to them.
+func peersLostTouch(f *facts) bool {
+	asked := f.CoreSpan().Intersect(f.search.Span)
+	var deaf votes
+	for _, p := range f.peerLinks(f.sender.Relay) {
+		var silences []clock.Span
+		for _, r := range p.Reports() {
+			if unheard := r.UnheardMs.Int(); unheard > longestCheckGapMs+sameStartMs {
+				silences = append(silences, clock.Span{From: r.At.End - unheard, To: r.At.End}.Intersect(asked))
+			}
+		}
+		switch {
+		case 2*episode.Covered(slices.DeleteFunc(silences, clock.Span.Empty)) > asked.Length():
+			deaf.hit++
+		case p.CountsChecks:
+			deaf.spared++
+		}
+	}
+	return deaf.hit > 1 && deaf.most()
 }

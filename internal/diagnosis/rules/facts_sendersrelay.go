@@ -206,11 +206,15 @@ func onlyWayOutFailed(f *facts) bool {
 // sameFault reports whether another sender was lost just when this one was, and not only to one viewer's own trouble.
 func (f *facts) sameFault(from string, audience votes) bool {
 	said, other := f.statsOf(from), f.concurrent(from)
+	home := on(f.sender.Relay)
+	onlyThisLostPackets := other == nil && said.Clean(0) && senderLostHeavily(f)
 	switch {
 	case audience.hit == 1 && !said.LossExplains(f.HarmPercent):
 		return false
-	case other == nil && said.Clean(0) && senderLostHeavily(f) && !f.Outage:
+	case onlyThisLostPackets && !f.Outage:
 		return false // A relay that drops so much of one sender's packets drops some of the other's too.
+	case onlyThisLostPackets && f.countWithOwn(f.From, home).most() && !f.countWithOwn(from, home).most():
+		return false // The other reached the relay whole, and was lost only beyond it. This one was lost on it too.
 	case other == nil:
 		fates := f.fates(from, anywhere)
 		return fates[window.Together] > fates[window.Already]+fates[window.Later]

@@ -83,6 +83,7 @@ var sendersRelaySuspect = suspect{part: sendersRelay, marks: []mark{
 		allOf(unfinished, not(capShows), anyOf(allOf(outage, severalLostAnotherSender), allOf(not(severalHit), senderLostOthers))),
 		allOf(not(senderClean), not(senderBackedOff), anyOf(justBegun, allOf(heldNotLost, not(senderQueued))))))},
 	{"loss-may-be-mirrored", ruleMirrored, uplink, seen(lossMayBeMirrored, not(speechOnly))},
+	{"its-viewers-lost-touch", ruleSenderApart, uplink, seen(outage, not(sendersRelayServedOthers), not(otherRoomsClearSendersRelay), peersLostTouch)},
 	{"dropped-only-bursts", ruleBursts, uplink, seen(senderLostOnlyBursts, anyOf(neighbourLostOnlyBursts, sendersRelaysRoomsSuffered))},
 	{"picture-lost-on-the-way-in", ruleSenderTroubled, downlink, seen(bothEndsLostOnlyPicture)},
 	{"answered-and-ignored", ruleIgnored, uplink, seen(senderMayHaveBeenIgnored)},
@@ -106,3 +107,14 @@ var sendersRelaySuspect = suspect{part: sendersRelay, marks: []mark{
 var listenersSuspect = suspect{part: viewersDownlink, marks: []mark{
 	{"most-got-it-whole", ruleCountDisputed, uplink, seen(senderLostPackets, mostGotTheSpeechWhole)},
 }}
+
+// The viewer's relay rivals the sender's, if all that accuses that one is that everybody lost a sender who lost nothing.
+var nextRelaySuspect = suspect{part: viewersRelay, marks: []mark{
+	{"relays-fared-apart", ruleRelaysApart, localRelay, seen(restsOnSendersCount, fromOwnReports, sendersViewersFaredApart)},
+}}
+
+var ruleRelaysApart = rule{
+	name:     ruleOtherMarks.name,
+	sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media}, but those on the two relays did not do so in the same way or for the same seconds.",
+	missing:  "the relays' own records of what each got and passed on",
+}
