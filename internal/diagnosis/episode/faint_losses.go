@@ -56,16 +56,17 @@ func (v *viewing) faintIn(span clock.Span) bool {
 	return false
 }
 
-// frozeAsItBegan reports whether a picture lost packets in its first moments, and its browser booked long freezes then.
-// The wait for a first picture is excused, but it loses no packets.
+// frozeAsItBegan reports whether a picture lost packets in a session's first moments, and its browser booked long freezes then.
+// The wait for a first picture is excused, but it loses no packets. A picture that resumes may book those of its absence.
 func (v *viewing) frozeAsItBegan(span clock.Span) bool {
-	return v.Kind == report.Video && slices.ContainsFunc(v.starting, func(start clock.Span) bool {
-		var lost, frozenMs int64
-		for _, b := range v.within(start.Widen(0, report.DefaultDur).Intersect(span)) {
-			lost, frozenMs = lost+count(b.Lost), frozenMs+max(0, count(b.Frozen))
-		}
-		return lost >= leastExplainPackets && frozenMs >= plainMs
-	})
+	if v.Kind != report.Video || len(v.starting) == 0 || len(v.samples) == 0 || v.samples[0].report.Seq > 0 {
+		return false
+	}
+	var lost, frozenMs int64
+	for _, b := range v.within(v.starting[0].Widen(0, report.DefaultDur).Intersect(span)) {
+		lost, frozenMs = lost+count(b.Lost), frozenMs+max(0, count(b.Frozen))
+	}
+	return lost >= leastExplainPackets && frozenMs >= plainMs
 }
 
 // missedSpeech reports whether a second of speech was sent while not one packet of it came. Each of those reports may lie near a pause, which excuses it.
