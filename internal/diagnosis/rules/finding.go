@@ -129,7 +129,7 @@ func (q *evaluation) classify(groups []*episode.Group) ([]*finding, error) {
 	stat.SortByWeight(findings, func(f *finding) int64 {
 		return episode.Weight(f.cost(q.Span)+q.overshadowed(f, judged), f.rule == ruleMaybeOff || f.rule == ruleUnsureSwitch || f.rule == ruleOnlyViewerHit)
 	})
-	if q.Person != "" && len(findings) > 0 {
+	if len(findings) > 0 {
 		findings[0].heedRivals(findings[1:], q.Span)
 	}
 	return findings, nil
@@ -197,15 +197,12 @@ func (f *finding) ranBeneath(phase *finding) bool {
 	return queueStood || adjoins && (lostMore || viewerQueued(own) && viewerQueued(then))
 }
 
-// concerns reports whether a finding is an episode of the person, or of the room.
+// concerns reports whether a finding is an episode of the person.
 // An audience's loss is the sender's episode only if their own uplink, device or relay caused it.
 func (q *evaluation) concerns(f *finding) bool {
 	t := f.facts
 	if t.Viewer != nil {
 		return !t.Hint || f.bearsOut()
-	}
-	if t.OfMinority() && f.rule != ruleRelayRooms {
-		return false
 	}
 	audience := t.count(t.From, anywhere)
 	witnessed := audience.hit > 0 || (t.watched() || t.InView) && (f.Blame == sendersDevice(t) || senderStarved(t))
@@ -217,12 +214,6 @@ func (q *evaluation) concerns(f *finding) bool {
 	}
 	if traceless || !witnessed || f.Side != verdict.Sender && !restsOnOtherRooms(t) && mayBePause(t) && !senderResent(t) {
 		return false
-	}
-	if q.Person == "" {
-		// One that hit several, and that no viewer can have caused, is the room's even if its culprit is in doubt.
-		viewers := slices.ContainsFunc(f.suspects, func(b verdict.Blame) bool { return b.Side == verdict.Viewer })
-		undecided := f.Side == verdict.Inconclusive && len(f.suspects) > 0 && !viewers && !t.Doubtful && audience.hit >= episode.Several
-		return f.Side == verdict.Sender || f.Side == verdict.Relay || undecided
 	}
 	switch f.Side {
 	case verdict.Relay:
@@ -365,10 +356,7 @@ func (f *finding) covers(other *finding) bool {
 	case f.Side == verdict.Relay && other.facts.control(f.Culprit).OthersHit() && other.span.From+lingersMs < f.span.From:
 		// A relay that fails later does not settle what began on other relays too.
 		return false
-	case f.Side == verdict.Relay && f.facts.search.Person == "" && f.hitOthersAtAnotherTime(other):
-		// A room's list would blame this relay for as long as the next one failed.
-		return false
-	case f.facts.search.Person != "" && f.span.Intersect(other.span).Length() < firstMomentMs && other.cost(clock.Always) > 2*f.costliestEpisode(clock.Always):
+	case f.span.Intersect(other.span).Length() < firstMomentMs && other.cost(clock.Always) > 2*f.costliestEpisode(clock.Always):
 		// A fault does not settle a far worse episode that only borders on it.
 		return false
 	case other.rule == ruleFewerFrames && f.Side != verdict.Sender:
@@ -387,12 +375,6 @@ func (f *finding) covers(other *finding) bool {
 	}
 	return slices.ContainsFunc(other.suspects, func(b verdict.Blame) bool { return b.Culprit == f.Culprit }) ||
 		f.Side != verdict.Sender && f.facts.Viewer != nil && other.rule == ruleSenderUnheard
-}
-
-// hitOthersAtAnotherTime reports whether another finding is mostly outside this one's time, and on a relay whose viewers this one spared.
-func (f *finding) hitOthersAtAnotherTime(other *finding) bool {
-	return 2*f.span.Intersect(other.span).Length() < other.span.Length() &&
-		!slices.ContainsFunc(f.episodes, func(s *episode.Episode) bool { return s.Link.Relay == other.facts.Link.Relay })
 }
 
 // bearsOut reports whether the room shows a fault where the viewer had only a hint of one.
