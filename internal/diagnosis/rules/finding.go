@@ -227,6 +227,8 @@ func (q *evaluation) concerns(f *finding) bool {
 			return false
 		}
 		weighty := f.rule == ruleContested || f.rule == ruleBetweenRelays || f.rule == ruleOnlyViewerHit || f.rule == ruleTwoViewersHit || f.rule == ruleUnaligned && noPeerSpared(t)
+		// A doubt that waits only for reports to come must not pass for health.
+		weighty = weighty || f.rule == ruleSparedGathering
 		return f.suspected(verdict.Sender) || weighty && slices.Contains(f.suspects, sendersRelay(t))
 	}
 	return f.Side == verdict.Sender
