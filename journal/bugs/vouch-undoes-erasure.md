@@ -28,4 +28,4 @@ The remedy above guessed that the vouched node's log would do, and served meanwh
 
 **Tests.** `TestAnErasureOutlivesBothCopiesWhoseAuditLogsArePipes` and `TestAnOperatorCanSayThatTheLogsAreLostToo`. Their rig now asks for the room every millisecond during the vouches.
 
-**What is left.** After a false vouch, in which no node knows of a loss, nothing is withheld, and the node only repeats its own log. `erase repeat` takes the others' logs then too.
+**What is left.** After a false vouch, in which no node knows of a loss, nothing is withheld, and the node only repeats its own log, as the absent one does when it returns. `erase repeat` takes the others' logs then too.

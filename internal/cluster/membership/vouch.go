@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/freezeframe/internal/cluster/dispatch"
 	"example.com/freezeframe/internal/cluster/placement"
@@ -23,7 +24,7 @@ func (h *Host) vouch(ctx context.Context, request *dispatch.Vouch) (waiting []ui
 			return nil, err
 		}
 	}
-	if err := h.beforeVouch(ctx, request.AcceptLoss); err != nil {
+	if err := h.beforeVouch(ctx); err != nil {
 		return nil, apierr.New(apierr.Unavailable, "node %s cannot note the vouch on its disk: %v", h.addr, err)
 	}
 	groups := h.node.Groups()
@@ -67,16 +68,14 @@ func (h *Host) vouch(ctx context.Context, request *dispatch.Vouch) (waiting []ui
 		h.addr, listGroups(refused))
 }
 
-func (h *Host) beforeVouch(ctx context.Context, acceptLoss bool) error {
+// beforeVouch names every group that has lost data, as a vouch that is refused now can take effect later. Spared says if none has.
+func (h *Host) beforeVouch(ctx context.Context) error {
 	var forgets bool
 	var lossy []uint32
 	for number, g := range h.node.Groups() {
 		may, lost := g.MayForget()
 		forgets = forgets || may
-		// While an absent node or a failing disk may hold what is missing, only --accept-loss gives it up.
-		wait := g.Wait()
-		mayComeBack := wait.Lossy || wait.Unreadable
-		if lost && (acceptLoss || !mayComeBack) {
+		if lost {
 			lossy = append(lossy, number)
 		}
 	}
@@ -85,6 +84,15 @@ func (h *Host) beforeVouch(ctx context.Context, acceptLoss bool) error {
 	}
 	return h.config.BeforeVouch(ctx, lossy)
 }
+
+// Spared reports whether all of some groups have gone on without a vouch that this node was given at a time.
+func (h *Host) Spared(numbers []uint32, vouchedAt time.Time) bool {
+	groups := h.node.Groups()
+	return !slices.ContainsFunc(numbers, func(number uint32) bool { return groups[number] == nil || !groups[number].Spared(vouchedAt) })
+}
+
+// SetAside returns the directories of the copies that a vouch has left out.
+func (h *Host) SetAside() []string { return h.node.SetAside() }
 
 // absentHolders returns the addresses of the nodes that a vouch must name as stopped.
 func (h *Host) absentHolders() (addrs []string) {

@@ -23,6 +23,9 @@ func (e *Eraser) Redo(ctx context.Context, logs *Statements, lostData bool) erro
 	m, _ := e.List.Map()
 	// The logs have been read first, so the list cannot merely be behind them.
 	logged := ofCluster(logs.Erased, m.Cluster)
+	if len(logged) == 0 && !lostData {
+		return nil
+	}
 	listed, err := e.List.all(ctx)
 	if err != nil {
 		return err

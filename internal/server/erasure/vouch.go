@@ -25,6 +25,7 @@ import (
 // Before a vouch gives data up, its node tells the others, and each then withholds those shards from agents and registrations. Each repeats the
 // list's recent erasures, and those that only its own audit log has. The vouch is settled as soon as one of these holds:
 //
+//   - The vouched node has found that the vouch was not needed, as its peers came back.
 //   - The shard with the list has lost nothing, and some node has repeated the list.
 //   - A majority of the nodes has repeated logs that reach back to before the vouch.
 //   - An operator has given such logs, as those on standard output cannot be read back, or has said that they are lost.
@@ -78,6 +79,9 @@ type Mender struct {
 	Logs func() ([]string, error)
 	// Serves says why its copies do not serve, if they do not.
 	Serves func() error
+	// Spared and SetAside are membership.Host's.
+	Spared   func(shards []uint32, vouchedAt time.Time) bool
+	SetAside func() []string
 	// Tell calls Vouches.Hear on a node.
 	Tell func(ctx context.Context, node string, v *Vouch) (*Progress, error)
 }
@@ -211,6 +215,7 @@ func (v *Vouches) Run(ctx context.Context, m *Mender) {
 	// A repeat can wait for a shard that never comes, and the vouch may be settled meanwhile.
 	var repeating sync.WaitGroup
 	defer repeating.Wait()
+	repeating.Go(func() { m.recheck(ctx) })
 	repeating.Go(func() {
 		for sleep.For(ctx, lookEvery) {
 			if owed := v.where(func(d *duty) bool { return !d.Repeated }); len(owed) > 0 && m.Serves() == nil {
@@ -220,7 +225,11 @@ func (v *Vouches) Run(ctx context.Context, m *Mender) {
 	})
 	for sleep.For(ctx, lookEvery) {
 		for _, d := range v.where((*duty).open) {
-			if settled, needsLogs := d.weigh(m.tellAll(ctx, &d.Vouch)); settled || needsLogs != d.needsLogs {
+			settled, needsLogs := d.Own && m.Spared(d.Shards, time.UnixMilli(d.At)), false
+			if !settled {
+				settled, needsLogs = d.weigh(m.tellAll(ctx, &d.Vouch))
+			}
+			if settled || needsLogs != d.needsLogs {
 				v.noteFailure(v.update([]duty{d}, func(d *duty) { d.Settled, d.needsLogs = d.Settled || settled, needsLogs }))
 			}
 		}

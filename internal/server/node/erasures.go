@@ -35,7 +35,8 @@ func (n *Node) logErasures(ctx context.Context, config *Config) {
 	tell := func(ctx context.Context, node string, v *erasure.Vouch) (*erasure.Progress, error) {
 		return rpc.Ask[erasure.Progress](ctx, n.Peers, node, methodHearVouch, v)
 	}
-	mender := &erasure.Mender{Eraser: n.Eraser, Logs: config.Audit.Files, Serves: n.host.Load().Ready, Tell: tell}
+	host := n.host.Load()
+	mender := &erasure.Mender{Eraser: n.Eraser, Logs: config.Audit.Files, Serves: host.Ready, Spared: host.Spared, SetAside: host.SetAside, Tell: tell}
 	n.running.Go(func() { n.vouches.Run(ctx, mender) })
 }
 

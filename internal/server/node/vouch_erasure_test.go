@@ -66,6 +66,46 @@ func TestAnOperatorCanSayThatTheLogsAreLostToo(t *testing.T) {
 	})
 }
 
+// The emptied node hears no majority, and its peers then come back with all that it had.
+func TestAVouchThatWasNotNeededWithholdsNothing(t *testing.T) {
+	t.Parallel()
+	c := startWithPipes(t)
+	c.send("7731", annaIn("a"))
+	check(t, c.nodes[1].Close())
+	c.send("7732", annaIn("a")) // so that the third node is sure to have both rooms
+	check(t, c.nodes[0].Close())
+	check(t, os.RemoveAll(c.configs[0].Dir))
+	c.nodes[0] = must(node.Start(c.ctx, c.configs[0]))
+	check(t, c.nodes[2].Close())
+	c.eventually("the vouch is refused", func() bool {
+		_, err := c.nodes[0].Route.AcceptLoss(c.ctx, c.configs[0].Address)
+		return apierr.Is(err, apierr.Conflict)
+	})
+	for i := 1; i < 3; i++ {
+		c.nodes[i] = must(node.Start(c.ctx, c.configs[i]))
+	}
+	c.eventually("the room is served", func() bool {
+		ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+		defer cancel()
+		return c.nodes[1].Router.Export(ctx, "7732", clock.Always, io.Discard) == nil
+	})
+}
+
+// The log is that of a node which was away during a mistaken vouch. Neither the list nor the room's shard has the erasure.
+func TestANodeThatReturnsRepeatsTheErasuresThatOnlyItsLogHas(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, node.Config{})
+	c.send("7731", annaIn("a"))
+	erased := audit.Entry{Action: "erased", Cluster: c.nodes[0].Route.Cluster(), Erasure: 1, From: time.Now().UnixMilli() + 1, Room: "7731", RoomHash: eraser.HashOf("7731").String()}
+	c.down()
+	check(t, c.configs[0].Audit.Keep(c.ctx, []audit.Entry{erased}))
+	c.up()
+	c.eventually("the room is erased", func() bool {
+		_, err := c.export("7731")
+		return apierr.Is(err, apierr.UnknownRoom)
+	})
+}
+
 // startWithPipes gives three nodes audit logs that they cannot read back. A collector keeps them at c.auditLogs.
 func startWithPipes(t *testing.T) *cluster {
 	c := plan(t, 3, node.Config{})
