@@ -308,7 +308,5 @@ func TestAProviderThatFillsARelayConvictsNoRelayWhileOthersGather(t *testing.T) 
 }
 
 func TestASenderIsNotCalledHealthyWhileTheirRelayFailsAViewerAndOthersGather(t *testing.T) {
-	if !knownbug.Expect(t, "gathered (no-episode)") {
-		compareOnce(t, "shared-partial", 404, 7000)
-	}
+	compareOnce(t, "shared-partial", 404, 7000)
 }

@@ -1,0 +1,84 @@
+package grade
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/freezeframe/internal/diagnosis/incident"
+	"example.com/freezeframe/internal/diagnosis/verdict"
+)
+
+// For some of these kinds the truth lets a verdict be inconclusive. With several rooms on the relay, most must name it all the same.
+func TestARelayThatFailsItsPeopleInTurnIsBlamed(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		kind string
+		seed uint64
+		// incident is what the relay's one incident must say, if one is due.
+		incident string
+	}{
+		{"relay-chronic", 1, "again and again"},
+		{"relay-chronic", 3, "again and again"},
+		{"relay-chronic-in-one-room", 1, ""},
+		{"newcomers-refused", 2, ""},
+		{"relay-unreachable", 1, "Relay"},
+	} {
+		t.Run(fmt.Sprint(c.kind, "-", c.seed), func(t *testing.T) {
+			t.Parallel()
+			held := holdTrial(t, kindsOf(t, c.kind)[0], c.seed)
+			relay, owed, blamed := "", 0, 0
+			for _, a := range held.answers {
+				if a.Side != verdict.Inconclusive && !right(&a.truth, a.Verdict) {
+					t.Errorf("the truth is %v: %v", a.truth.Blame, &a)
+				}
+				if a.truth.Side == string(verdict.Relay) {
+					relay, owed = a.truth.Culprit, owed+1
+					if a.Side == verdict.Relay {
+						blamed++
+					}
+				}
+			}
+			if owed == 0 || 4*blamed < 3*owed {
+				t.Errorf("%d of %d tickets blame the relay", blamed, owed)
+			}
+			its := slices.DeleteFunc(held.incidents, func(i incident.Incident) bool { return i.Culprit != relay })
+			if c.incident != "" && (len(its) != 1 || !strings.Contains(its[0].Sentence, c.incident)) {
+				t.Errorf("its incidents are %+v", its)
+			}
+		})
+	}
+}
+
+func TestLinesThatFailInTurnConvictNoRelay(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"lines-chronic", "provider-chronic-fills-relay", "office-chronic", "newcomers-behind-firewalls"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+
+			held := holdTrial(t, kindsOf(t, kind)[0], 13)
+			for _, a := range held.answers {
+				if a.Side == verdict.Relay {
+					t.Error(&a)
+				}
+			}
+			if slices.ContainsFunc(held.incidents, func(i incident.Incident) bool { return isChronic(&i) }) {
+				t.Errorf("the incidents are %+v", held.incidents)
+			}
+		})
+	}
+}
+
+func TestASenderWhoseHandshakeFailsIsNotBlamedForTheirUplink(t *testing.T) {
+	t.Parallel()
+	held := holdTrial(t, kindsOf(t, "handshake-fails")[0], 1)
+	if !slices.ContainsFunc(held.answers, func(a answer) bool { return a.Branch == "sender-was-answered" }) {
+		t.Error("no ticket is on a sender whose checks were answered")
+	}
+	for _, a := range held.answers {
+		if a.Side == verdict.Sender {
+			t.Error(&a)
+		}
+	}
+}
