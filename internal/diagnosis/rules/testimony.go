@@ -66,7 +66,7 @@ func (j *jury) testimonyOf(who juror) (said []Testimony, _ error) {
 func (j *jury) ticketOf(participant string, span clock.Span) (*evaluation, *verdict.Verdict, error) {
 	room := Heeding(jurorsRoom{j.Room, participant}, episode.LateIn(j.Room))
 	ticket := newEvaluation(room, participant, span.Intersect(j.Span))
-	v, _, err := ticket.judge(Options{Others: j.Others, Audience: j.audience})
+	v, err := ticket.judge(Options{Others: j.Others, Audience: j.audience})
 	return ticket, v, err
 }
 
