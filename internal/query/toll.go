@@ -22,8 +22,8 @@ const (
 	sendersAtOnce = 128
 	// mostSendersBytes of those reports go to the lanes. It is four hours of 40 senders. Of any others, the lanes are only told when they were off.
 	mostSendersBytes = 32 << 20
-	// tollBudget is how many seconds of tracks a room's lanes read in all, before sessions share readings. It takes about 2 s of CPU.
-	tollBudget = 3_000_000
+	// tollBudget is how many seconds of tracks a room's lanes read in all, before sessions share readings. It takes about a second of CPU.
+	tollBudget = 1_000_000
 )
 
 // watchStatus must come before a visit's first round. It returns what gives the status of all that the visit has read of a span, in any room.

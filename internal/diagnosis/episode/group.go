@@ -274,18 +274,6 @@ func (h *Group) Middle() (at int64, known bool) {
 // MayGoOn reports whether the group's fault may have lasted beyond its Time: the reports end there, or another fault hides it.
 func (h *Group) MayGoOn() bool { return h.Episodes[0].Unfinished || h.Episodes[0].HiddenEnd }
 
-// Glimpsed reports whether the probe took a sender's lost streams for idle during over two thirds of its core, as it does beside a mute.
-// What is left shows who was hit, but is too little to show that anybody was spared.
-func (h *Group) Glimpsed(from string) bool {
-	var sent window.Ticks
-	for _, probed := range h.Probe.Streams {
-		if probed.From == from && probed.Lost {
-			sent |= h.Probe.Core &^ probed.Idle
-		}
-	}
-	return sent != 0 && 3*sent.Len() < h.Probe.Core.Len()
-}
-
 // core covers the cores of all its episodes.
 func (h *Group) core() (span clock.Span) {
 	for _, s := range h.Episodes {

@@ -61,7 +61,7 @@ func (in Inquiry) Hear(leads []*Lead, audience int) ([]Testimony, error) {
 
 func (in Inquiry) hear(leads []*Lead, audience int, call func([]*Lead) error) ([]Testimony, error) {
 	if in.Others != nil {
-		in.Others = &oneAtATime{Others: in.Others}
+		in.Others = &oneAtATime{others: in.Others}
 	}
 	j := &jury{Inquiry: in, audience: audience, tickets: mostTickets}
 	if audience < crowdedRoom {
@@ -290,20 +290,26 @@ func (j *jury) sit(jurors []juror) error {
 	return err
 }
 
-// oneAtATime lets a sitting's tickets share the other rooms.
+// oneAtATime lets a sitting's tickets share the other rooms. It does not embed them, so that no method can pass without the lock.
 type oneAtATime struct {
-	relayvote.Others
-	mu sync.Mutex
+	others relayvote.Others
+	mu     sync.Mutex
 }
 
 func (o *oneAtATime) Ask(questions ...relayvote.Question) ([]relayvote.Finding, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.Others.Ask(questions...)
+	return o.others.Ask(questions...)
 }
 
 func (o *oneAtATime) Compare(questions ...relayvote.Question) ([]relayvote.Control, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.Others.Compare(questions...)
+	return o.others.Compare(questions...)
+}
+
+func (o *oneAtATime) Survey(questions ...relayvote.Question) ([]relayvote.Survey, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.others.Survey(questions...)
 }

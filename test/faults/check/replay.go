@@ -209,7 +209,11 @@ func (o *oracle) faultOf(e *record.Event) (fault string) {
 		if differing == nil {
 			return ""
 		}
-		fault = cmp.Or(fault, fmt.Sprintf("%s differs from the answer on what had been acknowledged, in %v", e.Verdict.Status, differing))
+		how := fmt.Sprintf("%s differs from the answer on what had been acknowledged, in %v", e.Verdict.Status, differing)
+		if slices.Contains(differing, "episodes") {
+			how += fmt.Sprintf(": it has %v, and that %v", e.View.Episodes, want.Episodes)
+		}
+		fault = cmp.Or(fault, how)
 	}
 	return fault
 }

@@ -11,6 +11,8 @@ type View struct {
 	Reports []int `json:"reports,omitzero"`
 	// Fields has a hash of each field that depends on the sessions and reports alone.
 	Fields map[string]uint32 `json:"fields"`
+	// Episodes has a page's own in full, so that a difference shows which side is wrong.
+	Episodes []any `json:"episodes,omitzero"`
 }
 
 // ReadView sums up the JSON of one of them.
@@ -35,6 +37,7 @@ func ReadView(text []byte) (View, error) {
 	forgetIncidents(fields)
 	forgetMissing([]any{fields["everyone"], fields["relays"], fields["tracks"]})
 	v := View{Reports: census.Reports, Fields: map[string]uint32{}}
+	v.Episodes, _ = fields["episodes"].([]any)
 	for name, value := range fields {
 		hash, err := hashOf(value)
 		if err != nil {
