@@ -35,8 +35,11 @@ func (g *Group) audience() audience {
 	return a
 }
 
-// present returns the testimony of the peers that still answer.
+// present returns the testimony of the peers that still answer. Only a copy that is recovering has any.
 func (g *Group) present() map[placement.ReplicaID]testimony {
+	if g.recovery == nil {
+		return nil
+	}
 	present := maps.Clone(g.recovery.testimony)
 	maps.DeleteFunc(present, func(_ placement.ReplicaID, t testimony) bool { return g.ticks-t.at >= g.node.leaderless() })
 	return present
@@ -203,7 +206,7 @@ func (g *Group) MayForget() (may, lostData bool) {
 func (g *Group) NeedsVouch() bool { return g.Wait().Long }
 
 // Vouch ends the wait for absent peers, now or once a majority answers, and reports whether there was one.
-// A copy that has lost data still waits until all answer, and one with a Holder until that is among the stopped.
+// A copy that has lost data takes it only if all answer now, and one with a Holder waits until that is among the stopped.
 func (g *Group) Vouch(stopped ...placement.NodeID) (waiting bool) { return g.vouch(false, stopped) }
 
 // AcceptLoss is Vouch, and also gives up what the copy has lost and only absent peers hold. That part is not kept for later.
@@ -231,7 +234,10 @@ func (g *Group) vouch(acceptLoss bool, stopped []placement.NodeID) (waiting bool
 			return
 		}
 		before := g.recovery
-		before.declared = true
+		// A vouch that is refused for a loss is not kept. The absent peer may come back empty, as when its volume is not mounted.
+		if absentMayHoldLoss := g.state.Lossy && !g.audience().whole; !absentMayHoldLoss {
+			before.declared = true
+		}
 		if !g.mayOverrule(acceptLoss) {
 			return
 		}
