@@ -10,7 +10,7 @@ tickets of the same room right at once, and 43% of its calls refused. The standa
 - Its room is young, and its tickets are on random people and spans, of which most had no episode.
 - Each ticket is one call. Real callers poll, and retry what is refused.
 
-`bench --storm` has all of these. [Its README](../internal/tools/load/README.md#a-real-storm) gives the method, and this entry the reasons.
+`bench --storm` has all of these. `internal/tools/load/README.md` gives the method, and this entry the reasons.
 The standard mix's bytes are unchanged, which its hash test shows.
 
 ## Viewers

@@ -120,7 +120,11 @@ func compareExport(export io.Reader, room *mix.Room, sessions []crowd.Sample) (l
 // checkCoverage has the cluster count the keynote's reports, which are too many to export.
 func (c *conductor) checkCoverage(ctx context.Context) error {
 	room := c.rooms.Room(0)
-	all := room.Open.Widen(5000, 5000)
+	misplaced := int64(5000) // ms, for a report with no time exchanges
+	if c.plan.Twist == mix.Steps {
+		misplaced += mix.LongestStep
+	}
+	all := room.Open.Widen(misplaced, misplaced)
 	for from := all.From; from < all.To; from += coverageStep {
 		v, err := c.closed(ctx, room.Ticket(room.Stage[0], all.Intersect(world.Span{From: from, To: from + coverageStep})).Ticket)
 		if err != nil {

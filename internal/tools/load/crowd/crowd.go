@@ -80,7 +80,9 @@ type session struct {
 	alarm   int64 // the time of its one live alarm
 	resting int64 // no Hello before this time
 	askTime bool
-	queued  bool // it is on its link's list of those with something to say
+	// vanishes says that it has made all its reports, and none says that it is the last. It asks for its acks at once, as its connection should end.
+	vanishes bool
+	queued   bool // it is on its link's list of those with something to say
 }
 
 type crowd struct {

@@ -212,6 +212,7 @@ func (l *loop) makeReport(s *session) {
 		s.box.Add(&l.scratch, r, due)
 	}
 	// A page that is closed with no last report sends what it has gathered all the same, so that the checks know what the cluster has.
+	s.vanishes = s.nextDue == never && !r.Last.On()
 	if s.nextDue == never || d.At > d.End {
 		s.box.Hurry()
 	}
@@ -297,7 +298,7 @@ func (l *loop) compose(k *link) []byte {
 		case greets:
 			message, s.resting = s.box.Hello(message, s.token, l.ms), 0
 		default:
-			message = s.box.Append(message, s.prompt() || s.vanishes(), l.ms)
+			message = s.box.Append(message, s.prompt() || s.vanishes, l.ms)
 			if slice := l.tally.At(l.ms); slice != nil {
 				slice.Messages++
 			}
@@ -315,10 +316,6 @@ func (l *loop) compose(k *link) []byte {
 }
 
 func (s *session) prompt() bool { return s.Seat%promptEvery == 0 }
-
-// vanishes reports whether the session has made all its reports, and none says that it is the last.
-// It asks for its acks at once, since its connection should end now.
-func (s *session) vanishes() bool { return s.nextDue == never && s.stream.Person.Crashes }
 
 // read takes in what the server has sent on a link.
 func (l *loop) read(k *link) {

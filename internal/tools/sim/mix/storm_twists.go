@@ -28,6 +28,9 @@ var Twists = []Twist{Unsynced, Gaps, Steps, Tabs, Consoles}
 // TwistedPermille is how many have a twist.
 const TwistedPermille = 300
 
+// LongestStep is the most that a clock jumps, in ms.
+const LongestStep = 60_000
+
 // apply has dice of its own, so that the storm is otherwise the same as with no twist.
 func (t Twist) apply(p *world.Person) {
 	d := p.Key.Named("twist").Roll()
@@ -42,7 +45,7 @@ func (t Twist) apply(p *world.Person) {
 			p.Spells = append(p.Spells, world.Spell{Kind: world.Dropping, Span: lasting(d, at, 1000, 4000)})
 		}
 	case Steps:
-		p.Clock.StepAt, p.Clock.StepBy = anyTimeIn(d, p.Stay()), dice.Pick[int64](d, -1, 1)*d.Between(500, 60_000)
+		p.Clock.StepAt, p.Clock.StepBy = anyTimeIn(d, p.Stay()), dice.Pick[int64](d, -1, 1)*d.Between(500, LongestStep)
 	case Tabs:
 		p.Spells = append(p.Spells, world.Spell{Kind: world.Throttled, Span: lasting(d, anyTimeIn(d, p.Stay()), 120_000, 600_000)})
 	}

@@ -126,11 +126,22 @@ func (s *storm) equip(d *dice.Dice, p *world.Person) {
 	}
 	if d.Chance(s.shares.lowLayer) {
 		span := dice.Pick(d, p.Stay(), lasting(d, anyTimeIn(d, p.Stay()), 20_000, 300_000))
-		p.Spells = append(p.Spells, world.Spell{Kind: dice.Pick(d, world.LowLayer, world.LowLayer, world.LowestLayer), Span: span})
+		p.Spells = append(p.Spells, world.Spell{Kind: dice.Pick(d, world.LowLayer, world.LowLayer, s.lowestHarmlessLayer()), Span: span})
 	}
 	if d.Chance(s.shares.hiding) {
 		p.Spells = append(p.Spells, world.Spell{Kind: world.Hidden, Span: lasting(d, anyTimeIn(d, p.Stay()), 5000, 120_000)})
 	}
+}
+
+// lowestHarmlessLayer keeps a layer from being a slide show. A quarter of 15 frames a second would be one, which the truth does not count as harm.
+func (s *storm) lowestHarmlessLayer() world.SpellKind {
+	const leastFPS = 24
+	for _, sender := range s.room.Stage {
+		if slices.ContainsFunc(sender.Tracks, func(t *world.Track) bool { return t.FPS < leastFPS }) {
+			return world.LowLayer
+		}
+	}
+	return world.LowestLayer
 }
 
 func anyTimeIn(d *dice.Dice, span world.Span) int64 { return d.Between(span.From, span.To) }
