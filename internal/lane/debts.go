@@ -21,6 +21,8 @@ const (
 	keptDebtorsFrom = 256
 	// namedWithin is how many sessions, in order of id, are tried before all the awaited are offered to a Namer.
 	namedWithin = 256
+	// Once one session in commonFrom is awaited, the first few of them are among the lane's first by id, which the roster has at hand.
+	commonFrom = 32
 )
 
 // debtors is the sessions of a lane that may owe reports.
@@ -41,6 +43,8 @@ type debtors struct {
 	// others is the rest, and listed has their places by slot.
 	others []debtor
 	listed map[uint32]int
+	// awaited is memory for one question's count of the others.
+	awaited everyAwaited
 }
 
 // seatingPlan changes whenever a session that has no seat does, or seats are numbered anew.
@@ -88,7 +92,7 @@ func (l *Lane) CountDebts(sum *ledger.Debts, names ledger.Namer) {
 		l.updateDebtors(d)
 	}
 	d.countLaggards(sum, names)
-	d.countOthers(sum, names)
+	l.countOthers(d, sum, names)
 	l.countRecent(d, sum, names)
 }
 
@@ -116,14 +120,48 @@ func (d *debtors) countLaggards(sum *ledger.Debts, names ledger.Namer) {
 	}
 }
 
-func (d *debtors) countOthers(sum *ledger.Debts, names ledger.Namer) {
+// countOthers names nobody until it has counted all. A look at an id costs as much as counting a session with gaps, and most of those are awaited.
+func (l *Lane) countOthers(d *debtors, sum *ledger.Debts, names ledger.Namer) {
+	d.awaited = d.awaited[:0]
 	asked := clock.Span{From: min(sum.Ends.From, sum.Open.From), To: max(sum.Ends.To, sum.Open.To)}
 	for i := range d.others {
 		o := &d.others[i]
 		if !o.reach.Overlaps(asked) {
 			continue
 		}
-		sum.Add(o.slot, &o.ledger, &report.Session{JoinedAt: o.joinedAt, LeftAt: o.leftAt}, names)
+		sum.Add(o.slot, &o.ledger, &report.Session{JoinedAt: o.joinedAt, LeftAt: o.leftAt}, &d.awaited)
+	}
+	l.nameFirst(d.awaited, names)
+}
+
+// everyAwaited is a ledger.Namer that lists all the slots that it is offered.
+type everyAwaited []uint32
+
+func (a *everyAwaited) Wants(uint32) bool { return true }
+func (a *everyAwaited) Take(slot uint32)  { *a = append(*a, slot) }
+
+// nameFirst gives the namer at least the first of some awaited sessions by id. Of many, it offers only those.
+func (l *Lane) nameFirst(awaited []uint32, names ledger.Namer) {
+	if len(awaited)*commonFrom < l.Len() {
+		for _, slot := range awaited {
+			if names.Wants(slot) {
+				names.Take(slot)
+			}
+		}
+		return
+	}
+	isAwaited := make([]uint64, (l.Len()+63)/64)
+	for _, slot := range awaited {
+		isAwaited[slot/64] |= 1 << (slot % 64)
+	}
+	for slot := range l.roster.InOrder() {
+		if isAwaited[slot/64]>>(slot%64)&1 == 0 {
+			continue
+		}
+		if !names.Wants(slot) {
+			return
+		}
+		names.Take(slot)
 	}
 }
 

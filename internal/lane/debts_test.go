@@ -107,6 +107,35 @@ func TestALargeLanesDebtsAreThoseOfItsLedgers(t *testing.T) {
 	}
 }
 
+// countedLooks is firstIDs, and counts the ids that it is asked to look at.
+type countedLooks struct {
+	firstIDs
+	looks int
+}
+
+func (c *countedLooks) Wants(slot uint32) bool {
+	c.looks++
+	return c.firstIDs.Wants(slot)
+}
+
+func TestNamingTheAwaitedLooksAtFewOfThoseWithGaps(t *testing.T) {
+	dice := rand.New(rand.NewPCG(1, 0))
+	l := lane.New(start, start)
+	for range 1000 {
+		slot, _ := l.Register(report.Session{ID: strconv.Itoa(dice.Int()), Participant: "u", JoinedAt: start}, start)
+		save(t, l, slot, anchored(0, start+1000))
+		save(t, l, slot, anchored(2, start+3000))
+		save(t, l, slot, anchored(3, start+4000+dice.Int64N(2)*20_000))
+	}
+	asked := ledger.Debts{Ends: clock.Span{From: start, To: start + 9000}, Open: clock.Span{From: start + 5000, To: start + 9000}, Now: start + 9000}
+	checkDebts(t, l, asked)
+	names := countedLooks{firstIDs: firstIDs{lane: l}}
+	l.CountDebts(&asked, &names)
+	if asked.Awaited < 400 || names.looks > 10 {
+		t.Errorf("%d ids were looked at, to name five of %d", names.looks, asked.Awaited)
+	}
+}
+
 type nobodyNamed struct{ ledger.Namer }
 
 func (nobodyNamed) Wants(uint32) bool { return false }
