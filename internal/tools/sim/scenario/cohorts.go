@@ -11,7 +11,7 @@ const cohortGroup = SharedGroup + "-cohorts"
 
 // cohortKinds are faults that hit some of the people in many rooms. In most the relays are well, and the people share
 // something else. In the rest a relay does fail some of its clients, so that never blaming a relay scores badly too.
-var cohortKinds = []Kind{
+var cohortKinds = append([]Kind{
 	fleetKind("provider", meetingShape, func(f *fleet, _ string) { f.provider(world.Downlink, "") }).in(cohortGroup),
 	fleetKind("provider-both-ways", meetingShape, func(f *fleet, _ string) { f.provider(world.Access, "") }).in(cohortGroup),
 	fleetKind("provider-fills-relay", meetingShape, func(f *fleet, relay string) { f.provider(f.anyDirection(), relay) }).in(cohortGroup),
@@ -28,7 +28,7 @@ var cohortKinds = []Kind{
 		alone := &fleet{Dice: s.Dice, relays: s.relays, rooms: []*script{s}}
 		alone.provider(world.Downlink, dice.Pick(s.Dice, "", s.relays[0], s.relays[1]))
 	}},
-}
+}, providerKinds...)
 
 var meetingShape = []Shape{Panel, Panel, Host, Host, Webinar}
 
@@ -36,7 +36,7 @@ func (f *fleet) anyDirection() world.Site { return dice.Pick(f.Dice, world.Downl
 
 // provider fails all or some of one network's people. If a relay is named, most of its people are on that network.
 func (f *fleet) provider(site world.Site, filled string) {
-	network, usual := uint8(f.Int(0, world.Networks-1)), f.Between(120, 600) //nolint:gosec // a dozen at most
+	network, usual := f.anyNetwork(), f.Between(120, 600)
 	shares := map[string]int64{}
 	for _, relay := range f.relays {
 		shares[relay] = usual * f.Between(70, 130) / 100
@@ -47,6 +47,15 @@ func (f *fleet) provider(site world.Site, filled string) {
 	if filled != "" {
 		shares[filled] = f.Between(600, 850)
 	}
+	f.failNetwork(network, site, func(p *world.Person) int64 { return shares[p.Relay] })
+}
+
+func (f *fleet) anyNetwork() uint8 {
+	return uint8(f.Int(0, world.Networks-1)) //nolint:gosec // a dozen at most
+}
+
+// failNetwork puts each person on a network with some chance, in permille, and fails all or some of those.
+func (f *fleet) failNetwork(network uint8, site world.Site, chance func(*world.Person) int64) {
 	effect := dice.Pick(f.Dice, world.Loss, world.Loss, world.Cap, world.Blackout)
 	fault := world.AnyFault(f.Dice, site, effect, f.rooms[0].lasting(4000, dice.Pick[int64](f.Dice, 16_000, 45_000)))
 	if effect == world.Loss {
@@ -55,7 +64,7 @@ func (f *fleet) provider(site world.Site, filled string) {
 	fault.Cohort = "network " + world.Traits{Network: network}.Tags().Get("network")
 	hit := dice.Pick(f.Dice, 1000, 600, f.Between(500, 1000))
 	f.strikeCohort(fault, func(p *world.Person) bool {
-		if !f.Chance(shares[p.Relay]) {
+		if !f.Chance(chance(p)) {
 			if p.Traits.Network == network {
 				p.Traits.Connect((network+1)%world.Networks, p.Key)
 			}
@@ -68,7 +77,7 @@ func (f *fleet) provider(site world.Site, filled string) {
 
 // settle makes some relays a country's. Most of their people are on one of its networks, and few people elsewhere are in it.
 func (f *fleet) settle(relays ...string) {
-	network := uint8(f.Int(0, world.Networks-1)) //nolint:gosec // a dozen at most
+	network := f.anyNetwork()
 	for _, s := range f.rooms {
 		for _, p := range s.People {
 			switch local := slices.Contains(relays, p.Relay); {
@@ -151,6 +160,7 @@ func (f *fleet) strikeCohort(common *world.Fault, member func(*world.Person) boo
 			own := *common
 			own.Who, own.Unprovable = []*world.Person{p}, true
 			own.Span = common.Widen(-f.Between(0, spread), f.Between(0, spread))
+			own.From, own.To = own.From+f.routes[p.Relay].From, own.To+f.routes[p.Relay].To
 			if own.Effect != world.Jam { // the key times the jams, which all share
 				own.Key = f.Key()
 			}

@@ -49,6 +49,8 @@ type fleet struct {
 	rooms  []*script
 	// delay is how long after the main event the next fault of a relay starts, in ms.
 	delay int64
+	// routes has what a provider's route to each relay adds to the start and the end of its fault, in ms.
+	routes map[string]world.Span
 }
 
 func fleetKind(name string, first []Shape, play func(f *fleet, relay string)) Kind {
@@ -65,6 +67,9 @@ func drawLayout(d *dice.Dice, group string, opt Options) layout {
 	if group == SharedGroup || group == maskedFleetGroup {
 		rooms := cmp.Or(opt.Rooms, fewestRelays*d.Int(fewestRooms, mostRooms))
 		return layout{rooms, max(fewestRelays, rooms/mostRooms), smallShape}
+	}
+	if group == providerGroup && opt.Rooms == 0 {
+		return drawProviderLayout(d)
 	}
 	// The other groups also vary the number of relays, and whether calls or meetings prevail.
 	relays := d.Int(fewestRelays, 6)
