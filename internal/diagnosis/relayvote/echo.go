@@ -7,153 +7,262 @@ import (
 	"example.com/freezeframe/internal/diagnosis/stat"
 )
 
-// How many were hit on each relay tells little, as a provider may have most of one relay's people and few of the next one's.
-// When they were hit tells more: one cause begins and ends everywhere together. So the trouble on the other relays that kept
-// step with the accused one's is its echo, and has the same cause.
-//
-// If that cause is the relay, the echo is what spills over, which takes whole rooms. If it is a provider, the echo singles
-// people out. A second relay can fail in the same seconds, so no single other relay is enough to acquit the accused.
+// One cause begins and ends everywhere together. So the trouble on another relay that began and ended with the accused one's
+// is its echo, and the rest says little of the cause. This file measures the echo, and causes.go weighs it.
+
+// timing is how closely another relay's trouble must keep to the accused one's seconds.
+type timing int
 
 const (
-	// What spills over singles out under one in echoShare as many as the fault hits on its own relay, and as a rule under one in faintEchoShare.
-	echoShare, faintEchoShare = 14, 50
-	// A relay that singles out ownSingledPercent of its people has more than another's fault spills over to it.
-	ownSingledPercent = 16
-	// With under smallFleetRooms on the other relays, chance decides how much of a provider shows there.
-	smallFleetRooms = 16
-	// A relay singled somebody out if that was someUnits, which is one person in a room of six, and somePercent of its people.
-	someUnits, somePercent = 3, 2
+	// together is within the seconds that reports straddle.
+	together timing = iota
+	// staggered is within staggerSeconds more, as a provider reaches each relay by another route.
+	staggered
+	// overlapping is whenever it began and ended.
+	overlapping
+	timings
 )
 
-// echo is the other relays, with only that of their trouble which kept step with the accused one's.
-type echo struct {
-	all course
-	// butWorst leaves out the relay that was hit hardest, and butMostSingled the one that singled out most people.
-	butWorst, butMostSingled course
-	// beganAlike is butMostSingled of all the trouble that began with the accused one's, whenever it ended.
-	beganAlike course
-	// peak is the highest of any relay, the accused included.
-	peak int64
-	// controls counts the relays that have enough rooms, and endedApart those whose heavy trouble ended well before or after the accused one's.
-	controls, endedApart int
-	// unsingled counts the controls on which the echo singled nobody out, and singling those on which it singled somebody out.
-	unsingled, singling int
-	// oneSpared says that one of the controls had no heavy trouble at any time.
-	oneSpared bool
+const (
+	// staggerSeconds is how far apart one fault may begin or end on two relays. The reads go on for just longer after an episode.
+	staggerSeconds = 3
+	// An edge is seen if the trouble steps by edgeShare of itself there.
+	edgeShare = 0.25
+	// An episode begins and ends up to outlastSeconds outside its fault, as a picture waits for a key frame and clocks are vague.
+	outlastSeconds = 5.0
+	// A step is measured in fewer seconds than the trouble itself, so a rise of up to stepSlack times as much has all stepped there.
+	stepSlack = 1.7
+	// The trouble of a steady fault changes by up to steadyChange of itself in an average second, its edges included.
+	steadyChange = 0.2
+	// With flickerChange it only comes and goes.
+	flickerChange = 0.95
+)
+
+// toll is how many of a relay's rooms were troubled: as a whole, and as the shares of people who were singled out in the rest.
+type toll struct{ rooms, whole, singled float64 }
+
+func (t toll) troubled() float64 { return t.whole + t.singled }
+
+func (t toll) share() float64 { return t.troubled() / max(t.rooms, 1.0/shareUnits) }
+
+func (t toll) isOutright() bool { return 100*t.share() >= outrightPercent }
+
+// upTo returns so much of the toll, with both its parts in proportion.
+func (t toll) upTo(troubled float64) toll {
+	if troubled >= t.troubled() {
+		return t
+	}
+	part := troubled / t.troubled()
+	return toll{t.rooms, t.whole * part, t.singled * part}
 }
 
-func echoOf(own *course, others []course) (e echo) {
-	var began, each []course
-	e.peak = own.peak
-	for _, o := range others {
-		if o.isControl() {
-			e.controls++
-			e.oneSpared = e.oneSpared || o.risePercent() < heavyPercent
-			if o.risePercent() >= heavyPercent && o.peak < outrightPercent && stat.Distance(o.end, own.end) > edgeSeconds+togetherSeconds {
-				e.endedApart++
+func (t toll) less(o toll) toll {
+	return toll{t.rooms, max(0, t.whole-o.whole), max(0, t.singled-o.singled)}
+}
+
+// series is a total's counts, one for each second that is read.
+type series []Counts
+
+func troubledUnits(c Counts) int64 { return int64(c[besideSpared]) + int64(c[withWholeRoom]) }
+
+// sorted returns those of some seconds that have reports, the calmest first.
+func (s series) sorted(first, next int) series {
+	some := slices.DeleteFunc(slices.Clone(s[first:max(first, next)]), func(c Counts) bool { return c.Total() == 0 })
+	slices.SortStableFunc(some, func(a, b Counts) int { return cmp.Compare(troubledUnits(a), troubledUnits(b)) })
+	return some
+}
+
+// mean returns the toll of an average second.
+func (s series) mean() toll {
+	var sum Counts
+	for _, c := range s {
+		sum.Add(c)
+	}
+	units := float64(shareUnits * max(1, len(s)))
+	return toll{float64(sum.Total()) / units, float64(sum[withWholeRoom]) / units, float64(sum[besideSpared]) / units}
+}
+
+// during returns the toll of an episode. It is taken from the worse seconds, as an episode outlasts its fault, and some faults come and go.
+func (s series) during(first, next int) toll {
+	const calmerPercent = 40
+	some := s.sorted(first, next)
+	return some[max(0, min(len(some)-1, (len(some)*calmerPercent+99)/100)):].mean()
+}
+
+// usual returns the toll before an episode. For the same reason it is taken from the calmer seconds.
+func (s series) usual(before int) toll {
+	some := s.sorted(0, before-edgeSeconds)
+	return some[:(len(some)+1)/2].mean()
+}
+
+// flicker is 0 for trouble that is steady in some seconds, and up to 1 for trouble that is brief or comes and goes.
+// Most reports of such trouble straddle an edge, and so seem to single people out.
+func (s series) flicker(first, next int) float64 {
+	var changed, troubled int64
+	for i := max(1, first); i < min(next+1, len(s)); i++ {
+		if s[i].Total() > 0 && s[i-1].Total() > 0 {
+			changed += stat.Distance(troubledUnits(s[i]), troubledUnits(s[i-1]))
+			troubled += troubledUnits(s[i])
+		}
+	}
+	change := float64(changed) / float64(max(1, troubled))
+	return min(1, max(0, change-steadyChange)/(flickerChange-steadyChange))
+}
+
+// median is the toll of the middle one of up to stepSeconds from one on. It has no rooms if none of them has reports.
+func (s series) median(first, seconds int) toll {
+	some := s.sorted(min(max(0, first), len(s)), min(first+seconds, len(s)))
+	return some[max(0, len(some)-1)/2 : min(len(some), len(some)/2+1)].mean()
+}
+
+// An edge is the start or the end of some trouble.
+type edge struct {
+	// at is the second that reports straddle.
+	at int
+	// inward is 1 at the start and -1 at the end.
+	inward int
+	// depth is how many seconds inside it are compared with those outside.
+	depth int
+}
+
+// stepAt returns what the trouble inside an edge has beyond that outside.
+func (s series) stepAt(e edge) toll {
+	insideFrom, outsideFrom := e.at+1, e.at-stepSeconds
+	if e.inward < 0 {
+		insideFrom, outsideFrom = e.at-e.depth, e.at+1
+	}
+	inside, outside := s.median(insideFrom, e.depth), s.median(outsideFrom, stepSeconds)
+	if outside.rooms == 0 {
+		return toll{}
+	}
+	// A room in which somebody was singled out already can become a whole one.
+	return inside.less(outside).upTo(max(0, inside.troubled()-outside.troubled()))
+}
+
+// stepNear returns the highest step within so many seconds of an edge.
+func (s series) stepNear(e edge, seconds int) (highest toll) {
+	for at := e.at - seconds; at <= e.at+seconds; at++ {
+		if step := s.stepAt(edge{at, e.inward, e.depth}); step.troubled() > highest.troubled() {
+			highest = step
+		}
+	}
+	return highest
+}
+
+// thinsOutAt reports whether many of the rooms have no reports outside an edge. The step is then that of their opening or closing.
+func (s series) thinsOutAt(e edge) bool {
+	const stayPercent = 80
+	outside := min(max(0, e.at-e.inward*stepSeconds), len(s)-1)
+	return 100*s[outside].Total() < stayPercent*s[e.at+e.inward].Total()
+}
+
+// edgeLike finds where so much trouble began or ended, given where an episode did. It is false if that was not read.
+func (s series) edgeLike(episode edge, troubled float64) (found edge, seen bool) {
+	highest := 0.0
+	for at := 1; at+1 < len(s); at++ {
+		e := edge{at, episode.inward, episode.depth}
+		step, inside := s.stepAt(e).troubled(), float64((at-episode.at)*e.inward)
+		if step == 0 || step < edgeShare*troubled || inside > outlastSeconds || s.thinsOutAt(e) {
+			continue
+		}
+		// A median steps at several seconds in a row. The change across the second itself tells which it is.
+		across := int64(e.inward) * (troubledUnits(s[at+1]) - troubledUnits(s[at-1]))
+		if step += float64(across) / (4 * shareUnits); step > highest {
+			found, seen, highest = e, true, step
+		}
+	}
+	return found, seen
+}
+
+// echo is what one other relay shows of the accused one's seconds: its toll beyond the usual, by each timing.
+type echo [timings]toll
+
+// survey is the evidence of a control.
+type survey struct {
+	// own is the accused relay's toll beyond the usual, and flicker that of its series.
+	own     toll
+	flicker float64
+	others  []echo
+}
+
+// surveyOf reads the totals of some seconds, among which are an episode's. It is nil if the accused relay has no votes in those.
+func surveyOf(relay string, totals []Tally, reads, episode Seconds) *survey {
+	at := slices.IndexFunc(totals, func(t Tally) bool { return t.Room == TotalID(relay) })
+	if at < 0 || episode.Len() == 0 {
+		return nil
+	}
+	own := series(totals[at].Counts)
+	first, next := int(episode.First-reads.First), int(episode.Next-reads.First)
+	s := &survey{own: own.during(first, next), flicker: own.flicker(first, next)}
+	if s.own.rooms == 0 {
+		return nil
+	}
+	// Trouble that is older than all that is read has no start to go by, and nothing before it is usual.
+	var edges []edge
+	calmUntil, depth := 0, min(max(1, episode.Len()-edgeSeconds), stepSeconds)
+	if start, seen := own.edgeLike(edge{first, 1, depth}, s.own.troubled()); seen {
+		edges, calmUntil = append(edges, start), min(first, start.at)
+	}
+	if end, seen := own.edgeLike(edge{next - 1, -1, depth}, s.own.troubled()); seen {
+		edges = append(edges, end)
+	}
+	background := func(of series) toll {
+		usual, standing := of.usual(calmUntil), of.outlasting(edges)
+		if standing.troubled() > usual.troubled() {
+			return standing
+		}
+		return usual
+	}
+	if !s.own.isOutright() {
+		s.own = s.own.less(background(own))
+	}
+	for i, total := range totals {
+		other := series(total.Counts)
+		if rise := other.during(first, next).less(background(other)); i != at && rise.rooms > 0 {
+			s.others = append(s.others, other.echoOf(rise, edges))
+		}
+	}
+	return s
+}
+
+// outlasting returns the trouble that was there before a start and still after an end, by more than any stagger. It is of another fault.
+func (s series) outlasting(edges []edge) toll {
+	if len(edges) < 2 {
+		return toll{}
+	}
+	before, after := s.median(edges[0].at-staggerSeconds-stepSeconds, stepSeconds), s.median(edges[1].at+staggerSeconds+1, stepSeconds)
+	return toll{before.rooms, min(before.whole, after.whole), min(before.singled, after.singled)}
+}
+
+// echoOf returns how much of a rise in the series stepped at each of some edges.
+func (s series) echoOf(rise toll, edges []edge) echo {
+	e := echo{rise, rise, rise}
+	if rise.troubled() == 0 {
+		return e
+	}
+	for when, within := range [...]int{together: 0, staggered: staggerSeconds} {
+		for _, at := range edges {
+			// The step has the parts of this fault alone, where the rise may have those of another that came later.
+			step := s.stepNear(at, within)
+			if stepSlack*step.troubled() < rise.troubled() && step.troubled() < e[when].troubled() {
+				e[when] = toll{rise.rooms, step.whole, step.singled}
 			}
 		}
-		if stat.Distance(o.onset, own.onset) > togetherSeconds {
-			o = course{rooms: o.rooms}
-		}
-		began = append(began, o)
-		if stat.Distance(o.end, own.end) > edgeSeconds {
-			o = course{rooms: o.rooms}
-		}
-		if o.isControl() && o.singled() <= 0 {
-			e.unsingled++
-		}
-		if o.isControl() && o.singled() >= someUnits && o.singledPercent() >= somePercent {
-			e.singling++
-		}
-		e.all.add(o)
-		each, e.peak = append(each, o), max(e.peak, o.peak)
 	}
-	e.butWorst, e.butMostSingled = allButMost(each, (*course).risePercent), allButMost(each, (*course).singled)
-	e.beganAlike = allButMost(began, (*course).singled)
 	return e
 }
 
-// allButMost adds up the courses without the one that measures most.
-func allButMost(courses []course, measure func(*course) int64) (sum course) {
-	slices.SortStableFunc(courses, func(a, b course) int { return cmp.Compare(measure(&a), measure(&b)) })
-	for _, c := range courses[:max(0, len(courses)-1)] {
-		sum.add(c)
+// elsewhere adds up the other relays' tolls by one timing.
+func (s *survey) elsewhere(when timing) (sum toll) {
+	for _, e := range s.others {
+		sum = toll{sum.rooms + e[when].rooms, sum.whole + e[when].whole, sum.singled + e[when].singled}
 	}
 	return sum
 }
 
-// corrects returns the control, given the one that the shares of people who were hit suggest.
-func (e *echo) corrects(control Control, own *course) Control {
-	switch {
-	case control == Echoed && e.isEverywhere(own):
-		return Widespread
-	case control == Echoed && e.isSpillOf(own):
-		return Confined
-	case control == Confined && e.exceedsSpillOf(own):
-		return Echoed
-	case control == Widespread && e.mayBeOfRelays(own) && !e.isEverywhere(own):
-		return Echoed
-	}
-	return control
+// singlesOut reports whether a toll that is beyond the usual has more people beside spared neighbours than private trouble explains.
+func (t toll) singlesOut() bool {
+	rooms, singled := int64(t.rooms*shareUnits), int64(t.singled*shareUnits)
+	enoughRooms := 2*rooms > (2*leastControlRooms-1)*shareUnits
+	return enoughRooms && singled >= max(chanceUnits+rooms*chancePermille/1000, rooms*leastSingledPercent/100)
 }
-
-// isEverywhere reports whether the echo is more than the faults of two relays would leave, and the accused had no worse time of its own.
-func (e *echo) isEverywhere(own *course) bool {
-	singledOut := func(c *course) bool {
-		return c.singledPercent() >= leastSingledPercent && c.singlesOutOneIn(echoShare, e.peak)
-	}
-	switch {
-	case own.peak >= outrightPercent && (own.peak-own.risePercent() > leastSingledPercent || own.singledPercent() < standingPercent):
-		return false // It spared nobody, at least for a while, and so may have failed too.
-	case 3*own.risePercent() < 2*own.peak && !e.all.singlesOutOneIn(wholeShare, own.peak):
-		return false // Brief pauses show in some of a room's reports and not in others, so their spill seems to single people out.
-	case e.unsingled > 1 && e.butWorst.singledPercent() < 2*leastSingledPercent && e.butWorst.risePercent() <= heavyPercent:
-		return false // It is faint, and misses several relays.
-	case e.controls > 1 && wholeShare*e.butMostSingled.singled() < e.butMostSingled.rise() && 3*e.butMostSingled.risePercent() < 2*own.risePercent():
-		return false // Beyond one other relay it is lighter, and takes only whole rooms, as what spills over from two relays does.
-	case !e.all.hasRooms(2*leastControlRooms) || 2*e.all.rise() < own.rise():
-		return false
-	case own.peak < outrightPercent && e.all.rise() >= own.rise() && e.singling >= max(2, min(e.controls, widespreadRelays)) &&
-		spillShare*e.butWorst.risePercent() >= own.risePercent():
-		return true // People were singled out on all the other relays or on three, and more were hit there than two relays' faults reach.
-	}
-	return singledOut(&e.butWorst) && singledOut(&e.butMostSingled) && e.all.singled() >= chanceUnits || e.butWorst.risePercent() > heavyPercent && singledOut(&e.all) && e.butWorst.hasRooms(leastPooledRooms)
-}
-
-// mayBeOfRelays reports whether the trouble elsewhere may have another cause than the accused one's. Either half of the controls had theirs
-// end at another time, or all that kept step is a minority of whole rooms, as when a link between two relays fails.
-func (e *echo) mayBeOfRelays(own *course) bool {
-	if e.endedApart > 0 && 2*e.endedApart >= e.controls && spillShare*e.all.singled() <= e.all.rise() {
-		return true
-	}
-	wholeRooms := max(own.singledPercent(), e.all.singledPercent()) < leastSingledPercent && spillShare*own.singled() < own.rise()
-	return wholeRooms && own.risePercent() < heavyPercent && e.all.risePercent() < heavyPercent
-}
-
-// isSpillOf reports whether the accused singled out many people, and next to nobody elsewhere was singled out for the same seconds.
-func (e *echo) isSpillOf(own *course) bool {
-	many := own.singledPercent() >= ownSingledPercent && own.rise() >= leastControlRooms*shareUnits
-	older := own.usualTroubled*spillShare > own.rise()
-	faint := e.all.rise() <= own.rise() && !e.all.singlesOutOneIn(faintEchoShare, own.risePercent()) && e.beganAlike.singledPercent() < leastSingledPercent
-	return many && faint && e.oneSpared && !older && !own.late && e.all.hasRooms(leastPooledRooms)
-}
-
-// exceedsSpillOf reports whether people were singled out on several other relays, and more of them than the accused one's fault explains.
-func (e *echo) exceedsSpillOf(own *course) bool {
-	switch {
-	case own.sparedNobody():
-		return false
-	case e.controls > 1 && !e.all.hasRooms(smallFleetRooms) && 3*own.risePercent() >= 2*own.peak:
-		// Among so few, a provider may have only a person or two.
-		return min(own.singled(), e.all.singled()) > 0 && e.all.singlesOutOneIn(fringeShare, own.peak)
-	}
-	return e.butMostSingled.singled() > 0 && e.all.singlesOutOneIn(echoShare, own.peak) && 4*e.all.singled() >= e.all.rise()
-}
-
-// singlesOutOneIn reports whether the share of its people who were singled out is an nth of the share that a relay had in trouble, or more.
-func (c *course) singlesOutOneIn(n, troubledPercent int64) bool {
-	return n*stat.Percent(10*c.singled(), c.rooms) >= 10*troubledPercent
-}
-
-func (c *course) singledPercent() int64 { return stat.Percent(c.singled(), c.rooms) }

@@ -1,6 +1,8 @@
 package rules
 
 import (
+	"slices"
+
 	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/diagnosis/stat"
@@ -31,8 +33,17 @@ func (f *facts) askControls(r result) {
 
 // leavesDoubt reports whether this room or the relay's others show what a provider's fault would leave too.
 func (f *facts) leavesDoubt(relay string, r result) bool {
-	blamed := r.Side == verdict.Relay
-	return (blamed || f.further.rooms[f.subject(relay)] != nil) && needsControl(f.otherRoomsOn(relay), blamed) || f.cohortFits(relay, r)
+	if f.restsOnAFewSenders(relay, r) {
+		// Their viewers are no witnesses of why they were lost, however many those are.
+		return needsControl(f.roomsOn(relay))
+	}
+	asked := r.Side == verdict.Relay || f.further.rooms[f.subject(relay)] != nil
+	return asked && needsControl(f.otherRoomsOn(relay)) || f.cohortFits(relay, r)
+}
+
+// restsOnAFewSenders reports whether all that speaks against a relay is that some of its senders were lost together, as those of one provider are.
+func (f *facts) restsOnAFewSenders(relay string, r result) bool {
+	return relay == f.sender.Relay && (r.branch == branchSendersLost || r.rule == ruleSeveralSenders)
 }
 
 // audienceMayBeACohort reports whether a sender who asks is in doubt only because some of their viewers were hit.
@@ -74,7 +85,7 @@ func (f *facts) cohortFits(relay string, r result) bool {
 	if r.branch == branchMuchOfRelay {
 		return f.Viewer.Session.Tags != ""
 	}
-	if r.Side == verdict.Relay && (sendersRelayAcquitted(f) || troubleWasWidespread(f)) {
+	if manyLinesFailed(f) {
 		return true // The other relay on the way had a fault that was everywhere.
 	}
 	// A provider that fails both ways takes a room's senders along with its viewers.
@@ -83,17 +94,22 @@ func (f *facts) cohortFits(relay string, r result) bool {
 }
 
 // needsControl reports whether a relay's other rooms show what a provider would leave. If it has none, or they show no more than chance does,
-// the verdict stays independent of every other relay. A relay that is only suspected takes a little more.
-func needsControl(rooms *relayvote.Finding, blamed bool) bool {
-	if rooms == nil || rooms.Rooms < 2 || rooms.Outright() {
+// the verdict stays independent of every other relay.
+func needsControl(rooms *relayvote.Finding) bool {
+	if rooms == nil || rooms.Outright() {
 		return false
 	}
 	hit := max(rooms.RoomsHit, rooms.Alike, rooms.InStep)
-	return rooms.SinglesOut || (blamed || hit > 1) && stat.Percent(hit, rooms.Rooms) >= alikePercent
+	return rooms.SinglesOut || stat.Percent(hit, rooms.Rooms) >= alikePercent
 }
 
-// control is Confined until it has been read.
-func (f *facts) control(relay string) relayvote.Control { return f.further.controls[f.subject(relay)] }
+// control is Confined until it has been read, unless the room is so large that it is its own control.
+func (f *facts) control(relay string) relayvote.Control {
+	if remembered(f.acquittedInRoom, relay, f.roomAcquits) {
+		return relayvote.Widespread
+	}
+	return f.further.controls[f.subject(relay)]
+}
 
 // acquitted reports whether a part is a relay whose people fared no worse than those on the others.
 // What the room shows of it is then the work of their own lines, so it is neither accused nor anybody's rival.
@@ -106,16 +122,35 @@ func troubleWasWidespread(f *facts) bool { return f.control(f.Link.Relay) == rel
 
 // heedControls takes back a relay's blame that its control does not bear out, and says so of a downlink that many shared.
 func (f *facts) heedControls(r result) result {
+	r = f.nameSharedLine(r)
 	switch {
 	case r.Cause == verdict.Downlink && f.Viewer != nil && troubleWasWidespread(f):
 		r.rule = ruleWidespread
-	case r.Side == verdict.Relay && f.control(r.Culprit) == relayvote.Uncontrolled && f.failedAsAWhole(r.Culprit):
+	case r.Side == verdict.Relay && f.control(r.Culprit) == relayvote.Sole && f.failedAsAWhole(r.Culprit):
 		// Where there is only one relay, it is far likelier to fail most of its rooms than a provider is to have half of each.
+	case r.Side == verdict.Relay && bothLinesWorked(f):
+		// No provider lies between two lines that worked.
 	case r.Side == verdict.Relay && f.control(r.Culprit) != relayvote.Confined:
 		f.found = r
 		return uncontrolledRelay.decide(f)
 	}
 	return r
+}
+
+// nameSharedLine settles a doubt if what the people who were hit have in common is known.
+func (f *facts) nameSharedLine(r result) result {
+	var named result
+	switch {
+	case r.Side != verdict.Inconclusive:
+	case manyLinesFailed(f) && !slices.ContainsFunc(r.suspects, f.isUnacquittedRelay):
+		named = amongManyLines.decide(f)
+	case r.branch == branchMayBeAnOffice, r.branch == branchMuchOfRelay:
+		named = oneOffice.decide(f)
+	}
+	if named.branch == "" {
+		return r
+	}
+	return named
 }
 
 var uncontrolledRelay = table{{nil, []row{
@@ -124,7 +159,7 @@ var uncontrolledRelay = table{{nil, []row{
 }}}
 
 func blamedRelayHasNoControl(f *facts) bool {
-	return f.control(f.found.Culprit) == relayvote.Uncontrolled
+	return !f.control(f.found.Culprit).OthersHit()
 }
 
 func (q *evaluation) fetchControls() error {

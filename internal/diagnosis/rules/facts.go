@@ -28,6 +28,8 @@ type facts struct {
 	// settled and served remember, by relay, two facts that go through every sender.
 	settled map[string]bool
 	served  map[string]int
+	// acquittedInRoom remembers roomAcquits.
+	acquittedInRoom map[string]bool
 	// onSendersRelay remembers the neighbours.
 	onSendersRelay []string
 	relations      relations
@@ -77,7 +79,7 @@ func remembered[T any](known map[string]T, key string, find func(string) T) T {
 func (q *evaluation) factsOf(e *episode.Episode, g *episode.Group, outcomes *outcomes) *facts {
 	f := &facts{
 		Episode: e, vantage: vantageOf(e), search: q.Search, group: g, further: &q.further,
-		outcomes: outcomes, settled: map[string]bool{}, served: map[string]int{}, stats: map[string]episode.SenderStats{},
+		outcomes: outcomes, settled: map[string]bool{}, acquittedInRoom: map[string]bool{}, served: map[string]int{}, stats: map[string]episode.SenderStats{},
 	}
 	f.others = slices.Concat(outcomes.senders, e.Intact)
 	slices.Sort(f.others)

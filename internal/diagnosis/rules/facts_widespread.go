@@ -49,7 +49,8 @@ func (f *facts) mostOfSample(test func(*episode.PeerLink) bool) bool {
 
 // sendersLineMayHaveHeldIt: nobody got the stream whole, the viewer counts none of it as lost, and nothing shows that the sender's line moved.
 func sendersLineMayHaveHeldIt(f *facts) bool {
-	return !f.Lossy && atMostHalfGotItWhole(f) && (f.hearing(f.From) != yes || f.sender.Queued()) && f.fates(f.From, anywhere)[window.Clean] < episode.Several
+	fewGotIt := atMostHalfGotItWhole(f) && f.fates(f.From, anywhere)[window.Clean] < episode.Several
+	return !f.Lossy && fewGotIt && (sendersLineMoved(f) != yes || f.sender.Queued())
 }
 
 // sendersRelayAcquitted: what the sender's reports show is their own line's doing.

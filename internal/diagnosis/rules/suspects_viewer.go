@@ -26,6 +26,7 @@ var downlinkSuspect = suspect{part: viewersDownlink, marks: []mark{
 	{"one-persons-sessions", ruleOnlyViewerHit, localRelay, seen(onePersonHit, noPeerSpared)},
 	{"only-witness-has-own-fault", ruleOnlyViewerHit, localRelay, seen(not(fromOwnReports), not(severalHit), senderClean, onlyViewersLinkFailed)},
 	{"few-people", rulePartOfRelay, localRelay, seen(anyOf(onePersonHit, tooFewPeopleHit, allOf(twoTookTurns, senderClean), allOf(blamedRelayServedOtherRooms, fewQueuedAlone)))},
+	{branchMayBeAnOffice, rulePartOfRelay, localRelay, seen(blamedRelaySparedNeighbours, hitMayBeAnOffice)},
 	{"two-beside-a-spared-sender", ruleTwoViewersHit, localRelay, seen(twoBesideSparedSender, senderClean)},
 	{"some-on-other-relays-too", ruleEchoed, anyRelay, seen(otherRelaysSingledOutInRoom)},
 	{"only-this-call", ruleOneCall, localRelay, seen(restsOnOneCall, otherRoomsClearViewersRelay)},
