@@ -65,14 +65,19 @@ func composeTicket(dice *rand.Rand, days, times, frames []string) string {
 	return strings.Replace(pick(frames), "%", strings.Join(sentences, pick([]string{" ", " ", "\n"})), 1)
 }
 
-func offersAnnaAndAnother(err error) bool {
+// offersAnnaAndAnother reports whether a question is between her and people whom the text names by their first names.
+func offersAnnaAndAnother(err error, text string) bool {
 	offered := apierr.From(err).Candidates
-	return len(offered) > 1 && slices.ContainsFunc(offered, func(c apierr.Candidate) bool { return c.Participant == "u-4411" })
+	unnamed := func(c apierr.Candidate) bool { return !strings.Contains(text, strings.Fields(c.Name)[0]) }
+	isAnna := func(c apierr.Candidate) bool { return c.Participant == "u-4411" }
+	return len(offered) > 1 && slices.ContainsFunc(offered, isAnna) && !slices.ContainsFunc(slices.DeleteFunc(offered, isAnna), unnamed)
 }
 
 func TestPartsOfATicketDoNotSpoilEachOther(t *testing.T) {
 	t.Parallel()
 	const tickets, longest = 1500, 30 * 60_000
+	// Some frames, troubles and asides name a second person in the room, and do not clear them.
+	const percentNamingTwo = 29
 	service, none := ticketsService(t), []string{""}
 	evening := func(day int) int64 { return time.Date(2027, 1, day, 19, 15, 0, 0, time.UTC).UnixMilli() }
 	for name, c := range map[string]struct {
@@ -86,13 +91,14 @@ func TestPartsOfATicketDoNotSpoilEachOther(t *testing.T) {
 		"no time":   {composedDays, none, composedFrames, 0, 100},
 		"no writer": {composedDays, composedTimes, unsignedFrames, 0, 100},
 	} {
-		dice, questions := rand.New(rand.NewPCG(1, 1)), []string(nil)
+		dice, questions, whose := rand.New(rand.NewPCG(1, 1)), []string(nil), 0
 		for range tickets {
 			text := composeTicket(dice, c.days, c.times, c.frames)
 			opt := query.Options{At: evening(5) - 8*3_600_000}
 			r, err := service.ReadAgainst(t.Context(), text, "Europe/Berlin", opt, findings(t))
 			// A ticket that names a second person in the room may ask which it is. Once she is chosen, the rest must be read as well as ever.
-			if err != nil && c.froze != 0 && offersAnnaAndAnother(err) {
+			if err != nil && c.froze != 0 && offersAnnaAndAnother(err, text) {
+				whose++
 				opt.Participant = "u-4411"
 				r, err = service.ReadAgainst(t.Context(), text, "Europe/Berlin", opt, findings(t))
 			}
@@ -102,7 +108,10 @@ func TestPartsOfATicketDoNotSpoilEachOther(t *testing.T) {
 				t.Errorf("%s: %q was misread as %v", name, text, r)
 			}
 		}
-		t.Logf("%s: %d of %d need a question", name, len(questions), tickets)
+		t.Logf("%s: %d of %d need a question, and %d ask whose they are", name, len(questions), tickets, whose)
+		if 100*whose > percentNamingTwo*tickets {
+			t.Errorf("%s: %d ask whose they are", name, whose)
+		}
 		if 100*len(questions) > c.percent*tickets {
 			t.Errorf("%s: too many need a question:\n%s", name, strings.Join(questions, "\n"))
 		}

@@ -163,10 +163,10 @@ func TestATicketJudgesFewReadings(t *testing.T) {
 	}
 }
 
-// watchedRooms counts the rounds that read reports from one span, and fails those that read another.
+// watchedRooms counts the rounds that read reports, and those of them on one span, and fails those that read another.
 type watchedRooms struct {
 	query.Rooms
-	rounds              atomic.Int32
+	rounds, allRounds   atomic.Int32
 	counted, outOfReach clock.Span
 }
 
@@ -181,6 +181,9 @@ type watchedRoom struct {
 }
 
 func (w watchedRoom) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error) {
+	if q.Late != nil {
+		w.of.allRounds.Add(1)
+	}
 	if q.Late != nil && q.Late.Overlaps(w.of.counted) {
 		w.of.rounds.Add(1)
 	}
@@ -197,13 +200,16 @@ func watchedFourDays(t *testing.T) (*watchedRooms, *query.Service) {
 
 func TestThePlainFormIsJudgedInTheRoundsOfTheExactTicket(t *testing.T) {
 	rooms, service := watchedFourDays(t)
-	// The rounds for the list of her other episodes read other times.
+	// The rounds for the list of her other episodes read other times, and each stay that is searched may take one.
 	rooms.counted = clock.Instant(mustTime(t, "2027-01-07T20:14").UnixMilli())
 	v, err := service.Ask(t.Context(), "Anika, room 5521, around 20:14", "", query.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
 	asText := rooms.rounds.Swap(0)
+	if further := rooms.allRounds.Load() - asText; int(further) > len(v.Reading.OtherTimes.Searched) {
+		t.Errorf("it took %d further rounds, for %+v", further, v.Reading.OtherTimes)
+	}
 	if _, err := service.Verdict(t.Context(), "5521", "u-501", clock.Span{From: v.Reading.From, To: v.Reading.To}, query.Options{}); err != nil {
 		t.Fatal(err)
 	}

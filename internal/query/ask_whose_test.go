@@ -2,6 +2,7 @@ package query_test
 
 import (
 	"fmt"
+	"html"
 	"maps"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/query/offline"
 	"example.com/freezeframe/internal/query/ticketparse"
@@ -72,12 +74,35 @@ func TestNoTicketGetsTheVerdictOfSomebodyElse(t *testing.T) {
 	}
 }
 
-// Only its lines tell a chat's speakers apart, and a motto from a signature, so these tickets keep theirs.
 func TestNoMailChatOrForwardIsMisread(t *testing.T) {
 	t.Parallel()
 	ways := maps.Clone(retyped)
-	delete(ways, "on one line")
+	ways["as HTML"] = func(s string) string {
+		if strings.Contains(s, "</") {
+			return s
+		}
+		return "<p>" + strings.ReplaceAll(html.EscapeString(s), "\n", "<br>") + "</p>"
+	}
+	ways["with escapes"] = strings.NewReplacer("\n", `\r\n`).Replace
 	expectNoMisreading(t, ticketsService(t), labelledTickets(t, "testdata/tickets/whose/*.jsonl"), 8, ways)
+}
+
+// Nothing marks the other voice in these, or only what a form and a table have too.
+func TestNoChatOrQuotationWithoutTheUsualMarksIsMisread(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expect(t, "is taken for the ticket of") {
+		return
+	}
+	service := twoEvenings(t, "tom | Tom Lee", "ingrid | Ingrid Holm")
+	for _, text := range []string{
+		"That is what I saw.\n\n| My video froze yesterday at 20:14 in room 3400.\n| Tom Lee",
+		"Transcript of your chat with Ingrid Holm You the video froze in room 3400 yesterday at 20:14 Ingrid Holm Sorry about that",
+		"Ingrid Holm replied: Please tell us the room and time. Customer replied: Room 3400, froze yesterday at 20:14",
+	} {
+		if r, err := service.ReadAgainst(t.Context(), text, "", query.Options{}, findings(t)); err == nil {
+			t.Errorf("%q is taken for the ticket of %s", text, r.Person.Name)
+		}
+	}
 }
 
 func TestAFollowUpOnAnotherDayIsNotJudgedOnTheDayThatItQuotes(t *testing.T) {

@@ -21,7 +21,7 @@ func TestATicketOfManyLabelsIsParsedQuickly(t *testing.T) {
 	if allocations := testing.AllocsPerRun(1, func() { parsing(prose) }); allocations > 50*MaxBytes {
 		t.Errorf("prose takes %v allocations", allocations)
 	}
-	for _, piece := range []string{"to:\n", "Agent:", "a..", "date: x\n", "> ", "[#1", "Re: #1 ", "room ", "in a ", "From: a\n", "1 ", "X-Location: a\n", "Country: a ", "Thanks\nAb Cd\n", "0 1 ", "🇬🇧"} {
+	for _, piece := range []string{"to:\n", "Agent:", "a..", "date: x\n", "> ", "[#1", "Re: #1 ", "room ", "in a ", "From: a\n", "1 ", "X-Location: a\n", "Country: a ", "Thanks\nAb Cd\n", "0 1 ", "🇬🇧", "<blockquote><br>", "&amp;", "1:11 <a@b>: ", "a <a@b>:\n", "Ab. "} {
 		text := fill(piece)
 		// A busy moment slows one measurement, and a fault slows them all.
 		var took, usual time.Duration

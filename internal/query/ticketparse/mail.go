@@ -20,6 +20,8 @@ type message struct {
 	cased bool
 	// titled says that Every Word Has A Capital.
 	titled bool
+	// oneLine says that its body is one line, so that any of its sentences may have begun one.
+	oneLine bool
 	// namesTrouble says that it has a word that can only tell of a trouble.
 	namesTrouble bool
 	// tokens has the subject and the body.
@@ -38,17 +40,18 @@ const (
 	sentHeader    = `sent|date|gesendet|datum|envoyé|enviado(?: el)?|fecha|data|verzonden|inviato|wysłano|skickat|sendt|отправлено`
 	subjectHeader = `subject|betreff|objet|asunto|oggetto|onderwerp|assunto|temat|ämne|emne|тема`
 	otherHeader   = `to|cc|bcc|an|à|para|aan|do|till|кому|reply-to|received|message-id|in-reply-to|references|return-path|delivered-to|mime-version|content-[a-z-]+|x-[a-z-]+|importance|attachments`
+	dividerWords  = `forwarded message|weitergeleitete nachricht|message transféré|mensaje reenviado|original message|ursprüngliche nachricht|message d'origine|mensaje original|please type your reply above this line`
 )
 
 var (
 	header = regexp.MustCompile(`(?i)^\*?(?:(` + fromHeader + `)|(` + sentHeader + `)|(` + subjectHeader + `)|` + otherHeader + `) ?:\*?\s*(.*)`)
 	// runOnHeader finds the headers of a mail that has lost its line breaks.
 	runOnHeader = regexp.MustCompile(`\s(Sent|Date|To|Cc|Subject): `)
-	divider     = regexp.MustCompile(`(?i)^[-_ ]*(?:begin )?(?:forwarded message|weitergeleitete nachricht|message transféré|mensaje reenviado|original message|ursprüngliche nachricht|message d'origine|mensaje original)[-_: ]*$`)
+	divider     = regexp.MustCompile(`(?i)^[-_# ]*(?:begin )?(?:` + dividerWords + `)[-_:# ]*$`)
 	// attribution is "On DATE, NAME wrote:". The date ends with its time of day.
 	attribution = regexp.MustCompile(`(?i)(?:^|\s)(?:on|am|le|el) (.{0,40}\d{4}.{0,12}?\d:\d\d(?::\d\d)?(?:\s?[ap]m)?(?: [+-]\d{4})?|.{0,30}\d{4}),? (?:(.{1,120}?) (?:wrote|a écrit|escribió) ?|(?:uhr )?schrieb (.{1,120}?)):`)
-	// inAnyWording is the same in any language: a date, a sender with an address, and a colon at the end.
-	inAnyWording = regexp.MustCompile(`^(.{0,40}\d{4}.{0,12}?\d:\d\d),? (.{1,120}?<[^<> ]+@[^<> ]+>)(\z)?[^:]{0,30}:$`)
+	// inAnyWording is the same in any language: a sender with an address, often after a date, and a colon at the end.
+	inAnyWording = regexp.MustCompile(`(?:^|\s)(.{0,40}\d{4}.{0,12}?\d:\d\d|),? ?(.{1,120}?<[^<> ]+@[^<> ]+>)(\z)?[^:]{0,30}:$`)
 	undated      = regexp.MustCompile(`(?i)^(.{1,80}) (?:wrote|writes|schrieb|a écrit|escribió) ?:$`)
 	formField    = regexp.MustCompile(`^[\pL ]{1,30}: \S`)
 	// receivedAt is a desk's stamp, and not a mail server's line, which names hosts and has a semicolon.
@@ -134,6 +137,11 @@ func splitThread(text string, ids []string) []*message {
 		if quote := findAttribution(line); quote != nil {
 			bodies[len(bodies)-1] += line[:quote[0]] + "\n"
 			m := open()
+			if len(thread) == 1 {
+				// The line may have swallowed the few words of the mail above it.
+				m = &message{quoted: true}
+				thread, bodies = append(thread, m), append(bodies, "")
+			}
 			m.sent, m.sender = line[quote[2]:quote[3]], line[max(quote[4], quote[6]):max(quote[5], quote[7])]
 			line, depth = line[quote[1]:], -1
 		} else if writer := undated.FindStringSubmatch(line); writer != nil && i+1 < len(lines) && depths[i+1] > depths[i] {
@@ -218,7 +226,7 @@ func (m *message) setText(text string, ids ...string) {
 	if mark := signatureMark.FindStringIndex(text); mark != nil {
 		body, signature = text[:mark[0]], text[mark[1]:]
 	}
-	m.locations = append(m.locations, flagsIn(text)...)
+	m.locations, m.oneLine = append(m.locations, flagsIn(text)...), !hasLines(body)
 	words := tokenize(body, ids...)
 	for _, t := range tokenize(signature, ids...) {
 		t.signature = true
@@ -294,6 +302,11 @@ func (m *message) token(i int) *token {
 		return &noToken
 	}
 	return &m.tokens[i]
+}
+
+// mayOpenLine reports whether the token at i begins a line, or may have done so before the lines were lost.
+func (m *message) mayOpenLine(i int) bool {
+	return m.tokens[i].pause == newLine || m.oneLine && m.tokens[i].pause == stop
 }
 
 // next returns the token at i if no more than a space parts it from the one before, and otherwise an empty one.

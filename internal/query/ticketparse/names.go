@@ -165,7 +165,7 @@ func (m *message) phrases() (found []phrase, v voice) {
 		p.shows = p.shows || m.stills(e.end)
 		p.tells = p.tells && (m.next(e.end).key != "had" || m.next(e.end+1).key != "to")
 		p.afterWriter = p.afterWriter || m.speaksOfWriter(e)
-		p.borrowed = joinsIn || byOthers(i) || m.creditsSaying(i)
+		p.borrowed = joinsIn || byOthers(i, p.standing) || m.creditsSaying(i) || m.standsApart(e, p.standing)
 		p.addressed = p.standing == bystander && i < end && scene.addressed(scene.around(e))
 		inText := p.standing >= inProse && !signs && !m.tokens[i].signature
 		p.besideWriter = scene.struck && inText && (scene.clears(e) || m.clauseHas(e.end, suffers) && !scene.isQuoted(e))
@@ -179,7 +179,7 @@ func (m *message) phrases() (found []phrase, v voice) {
 		// What stands below the writer's name is a title or a firm.
 		p.cleared = p.cleared || i >= end && p.standing > trailing && signs
 		p.acts, p.first, p.proper = m.acts(e), i, scene.isProperName(e)
-		p.signer = m.allStrange(e) && m.tokens[i].pause == newLine && m.token(e.end).opener != ','
+		p.signer = m.allStrange(e) && m.mayOpenLine(i) && m.token(e.end).opener != ','
 		p.signs = (p.standing == signed || p.standing == trailing) && m.looksLikeFullName(e)
 		for j := e.first - 1; j <= e.end; j++ {
 			inside := j >= e.first && j < e.end

@@ -67,12 +67,12 @@ func Parse(typed string) (*Ticket, error) {
 	if len(typed) > MaxBytes {
 		return nil, apierr.New(apierr.Invalid, "The ticket has %d bytes; the limit is %d. Leave out the older mails that it quotes.", len(typed), MaxBytes)
 	}
-	text := plainForms.Replace(width.Fold.String(strings.ToValidUTF8(typed, " ")))
+	text := plainForms.Replace(width.Fold.String(withoutHTML(strings.ToValidUTF8(typed, " "))))
 	// Japanese has no spaces around its numbers.
 	if strings.ContainsFunc(text, func(r rune) bool { return unicode.Is(unicode.Hiragana, r) }) {
 		text = inJapanese.ReplaceAllString(text, " $1 $2")
 	}
-	return parse(withoutDeskNumbers(withEmoji(text)), nil), nil
+	return parse(withoutDeskNumbers(withEmoji(withLines(text))), nil), nil
 }
 
 // parse keeps the ids whole, whatever marks they have.
@@ -131,7 +131,7 @@ func (t *Ticket) splits(guesses []roomGuess, thread []*message, source int) (fou
 
 var inJapanese = regexp.MustCompile(`([0-9][0-9:]*)(\p{Hiragana})`)
 
-var plainForms = strings.NewReplacer(" & ", " and ", "\r\n", "\n", "\r", "\n", "\u2028", "\n", "\u2029", "\n", "\u00a0", " ", "&nbsp;", " ", "\u202f", " ", "\ufeff", "")
+var plainForms = strings.NewReplacer(" & ", " and ", "\r\n", "\n", "\r", "\n", "\u2028", "\n", "\u2029", "\n", "\u00a0", " ", "\u202f", " ", "\ufeff", "")
 
 // split returns the ticket's names as they are if the guess is the room.
 func (t *Ticket) split(g roomGuess, thread []*message, source int) Split {

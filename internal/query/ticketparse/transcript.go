@@ -19,7 +19,8 @@ type turn struct {
 // turns returns the message's turns. A line of a form whose label we do not know passes for one.
 func (m *message) turns() (turns []turn) {
 	for i := 0; i < len(m.tokens); i++ {
-		if m.tokens[i].pause < stop && !m.token(i-1).used || m.tokens[i].used {
+		opens := m.tokens[i].pause >= stop || m.token(i-1).used || m.oneLine && m.tokens[i].labels && capital(m.tokens[i].text) && m.tokens[i].is(speaker, person)
+		if !opens || m.tokens[i].used {
 			continue
 		}
 		if label := m.speakerAt(i); label.end > i {
@@ -49,8 +50,8 @@ func (m *message) lineEnd(i int) int {
 func (m *message) speakerAt(first int) extent {
 	for i := first; i < min(first+longestSpeaker, len(m.tokens)); i++ {
 		t, follows := &m.tokens[i], m.token(i+1)
-		isRole := t.is(speaker, person)
-		if !isRole && !m.nameLike(i, i > first) || i > first && t.pause >= stop {
+		isRole := t.is(speaker, person) || t.labels && m.token(first-1).used && t.is(relation)
+		if !isRole && !t.is(title) && !m.nameLike(i, i > first) || i > first && t.pause >= stop {
 			break
 		}
 		opensLine, goesOn := m.tokens[first].pause == newLine, follows.pause < newLine
@@ -65,10 +66,10 @@ func (m *message) speakerAt(first int) extent {
 }
 
 // spokenByOthers returns a test of whether the name at a token is a speaker's label in a chat, or stands outside the turns of whoever tells of the trouble.
-func (m *message) spokenByOthers() func(i int) bool {
+func (m *message) spokenByOthers() func(i int, s standing) bool {
 	turns := m.turns()
 	if len(turns) == 0 {
-		return func(int) bool { return false }
+		return func(int, standing) bool { return false }
 	}
 	turnAt := func(i int) int {
 		return slices.IndexFunc(turns, func(t turn) bool { return t.label.first <= i && i < t.end })
@@ -83,7 +84,7 @@ func (m *message) spokenByOthers() func(i int) bool {
 	if telling >= 0 && !several && !m.hasKind(turns[telling].label, speaker, person) {
 		telling = -1
 	}
-	return func(i int) bool {
+	return func(i int, s standing) bool {
 		at := turnAt(i)
 		switch {
 		// "Anna Kowalska: it froze" is a note, if nobody else speaks.
@@ -93,7 +94,8 @@ func (m *message) spokenByOthers() func(i int) bool {
 		case telling < 0, m.prev(i).is(label):
 			return false
 		}
-		return at < 0 || speakerOf(turns[at]) != speakerOf(turns[telling])
+		// Whom a speaker only talks of is not that speaker.
+		return at < 0 || s >= inProse || speakerOf(turns[at]) != speakerOf(turns[telling])
 	}
 }
 
@@ -106,16 +108,36 @@ func (m *message) creditsSaying(i int) bool {
 	}
 	for j := i - 1; j > max(0, i-longestClause); j-- {
 		word := &m.tokens[j]
-		switch quoted := quotes(word.opener) && word.pause >= stop; {
+		switch quoted := quotes(word.opener) && (word.pause >= stop || m.oneLine); {
 		case word.used, plainTrouble(*word):
 			return false
 		case quoted:
 			return i-j > 1
-		case word.pause == newLine:
-			return i-j > 1 && t.pause != newLine && !m.hasKind(extent{j, i}, signOff, writer, plea, label, intro)
+		case m.mayOpenLine(j):
+			return i-j > 1 && (!m.mayOpenLine(i) || t.pause == stop && t.opener == '(') && !m.hasKind(extent{j, i}, signOff, writer, plea, label, intro)
 		}
 	}
 	return false
+}
+
+// standsApart reports whether nothing ties a name to the complaint, as nothing does that of a speaker, however a chat marks them.
+// A name that the writer gives as theirs, or that a form labels, is tied.
+func (m *message) standsApart(name extent, s standing) bool {
+	if s <= signed || m.prev(name.first).is(label, from) {
+		return false
+	}
+	told := slices.IndexFunc(m.tokens, func(t token) bool { return t.used || plainTrouble(t) })
+	for i := name.end; i < min(len(m.tokens), name.end+longestClause); i++ {
+		t := &m.tokens[i]
+		greets := t.is(greeting) && !t.used && !t.is(dayPart, alsoName)
+		offersHelp := i < told && t.asks && m.hasKind(m.sentenceOf(extent{i, i + 1}), writer)
+		if greets || offersHelp {
+			return true
+		}
+	}
+	// "Tom is typing" and "Tom joined the chat" are a chat's notices, unless a pronoun takes them up.
+	notice := s == inProse && m.next(name.end).is(copula, joined) && m.sentenceOf(name).end <= told
+	return notice && m.find(third) == nil
 }
 
 // joinsIn reports whether the message opens as "Me too" does. What follows is then somebody else's, however it is quoted.

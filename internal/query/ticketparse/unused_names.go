@@ -84,13 +84,21 @@ func (r *Split) longerName(p *Person, parts []string) (longer string) {
 		labelled := m.hasColon(named.first, named.first+len(named.words)+1)
 		// A line of a signature has nothing but a name, however it is written.
 		ownLine := named.first > 0 && named.standing <= trailing && m.token(named.first).pause == newLine
-		if !m.cased && !ownLine || labelled || named.first > 0 && named.standing <= trailing && m.token(named.first).pause != newLine {
+		if !m.cased && !ownLine || labelled {
 			return ""
+		}
+		// "Sekretariat Tom Lee"
+		if first := bits.TrailingZeros64(named.words.meaningful()); first < bits.TrailingZeros64(fitting) && named.standing > introduced {
+			longer = named.String()
+			continue
 		}
 		if next == len(named.words) || named.words[next].Filler {
 			return ""
 		}
 		if typed := named.words[next].Typed; strings.ContainsAny(typed, "'’") || m.cased && !ownLine && !properCase(typed) || degree.MatchString(typed) {
+			return ""
+		}
+		if named.first > 0 && named.standing <= trailing && !ownLine && !m.allStrange(extent{named.first + bits.OnesCount64(fitting), len(m.tokens)}) {
 			return ""
 		}
 		longer = named.String()
