@@ -119,7 +119,7 @@ func TestAFollowUpOnAnotherDayIsNotJudgedOnTheDayThatItQuotes(t *testing.T) {
 
 func TestAWordThatIsAnIDIsThatPersonWhateverMarksItHas(t *testing.T) {
 	t.Parallel()
-	ids := []string{"user:4411", "auth0|5f7c/8e", "auth0|5f7c8e", "team|kate", "@kate_w", "urn:acme:user:77", "2024-117", "_tom_", "id=9;v=2", "a(1)b"}
+	ids := []string{"user:4411", "auth0|5f7c/8e", "auth0|5f7c8e", "team|kate", "@kate_w", "urn:acme:user:77", "2024-117", "_tom_", "id=9;v=2", "a(1)b", `ACME\nina`, `ACME\n123`}
 	people := []string{"4411 | Kate Wilson", "auth0 | Tom Lee"}
 	for _, id := range ids {
 		people = append(people, id+" | Nina Berg")

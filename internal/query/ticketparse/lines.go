@@ -16,8 +16,8 @@ var (
 	htmlTag = regexp.MustCompile(`(?i)<br\b[^<>@]*>|</(?:p|div|span|td|li|a|b|blockquote)>`)
 	// entity needs its semicolon, as a link may have "&copy=1".
 	entity = regexp.MustCompile(`&#?\w+;`)
-	// escapedBreak shows that a text's line breaks are escapes. An id such as ACME\nina does not.
-	escapedBreak = regexp.MustCompile(`\\n\P{Ll}`)
+	// escapedBreak shows that a text's line breaks are escapes. An id such as ACME\nina or ACME\n123 does not.
+	escapedBreak = regexp.MustCompile(`\\n[^\p{Ll}\d]`)
 	unescaped    = strings.NewReplacer(`\r\n`, "\n", `\n`, "\n")
 	// opensLine has the marks that only a line begins with, and endsLine those that only a line ends with.
 	opensLine = regexp.MustCompile(`([\s.,:!?])((?:> ?)*> |From: |[<\[][\pL\d ]{1,30}[>\]] )`)
