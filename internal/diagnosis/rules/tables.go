@@ -26,7 +26,7 @@ var viewerTable = slices.Concat(
 		{"no-picture-on-one-device", all{packetsGaveNoPicture, lostOtherSenders, peersGotThePicture}, blame(viewersDevice), ruleDecoder},
 		{"decoder", all{playedTooSlowly, not(crowdHit), anyOf(deviceFellBehind, not(otherRoomsConvictViewersRelay))}, blame(viewersDevice), ruleDecoder},
 		{"moved-onto-failing-relay", all{viewerArrived, otherRoomsConvictViewersRelay}, blame(viewersRelay), ruleRelayRooms},
-		{"own-line-among-many", all{troubleWasWidespread, not(severalHit), viewersOwnWayFailed, anyOf(lostTwiceTheSender, allOf(viewerLostOwnPackets, senderLostPackets))}, blame(viewersDownlink), ruleWidespread},
+		{"own-line-among-many", all{troubleWasWidespread, not(severalHit), viewersOwnWayFailed, lostMoreOnTheWayDown}, blame(viewersDownlink), ruleWidespread},
 	}}},
 	senderDevice, upstream,
 	table{

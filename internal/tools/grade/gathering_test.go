@@ -11,7 +11,6 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/diagnosis/verdict"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/lib/outbox"
 	"example.com/freezeframe/internal/query/offline"
 	"example.com/freezeframe/internal/tools/sim/scenario"
@@ -302,9 +301,7 @@ func TestAProviderThatFillsAKeynoteConvictsNoRelayWhileOthersGather(t *testing.T
 
 // Until their spared neighbours report, its victims on the other relays look like whole rooms that lost this relay's senders.
 func TestAProviderThatFillsARelayConvictsNoRelayWhileOthersGather(t *testing.T) {
-	if !knownbug.Expect(t, "gathered (relay-other-rooms)") {
-		compareOnce(t, "provider-fills-relay", 403, 7000)
-	}
+	compareOnce(t, "provider-fills-relay", 403, 7000)
 }
 
 func TestASenderIsNotCalledHealthyWhileTheirRelayFailsAViewerAndOthersGather(t *testing.T) {

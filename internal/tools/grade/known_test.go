@@ -148,9 +148,7 @@ func TestAProviderThatSinglesOutAFewOnEachOtherRelayGetsItsVictims(t *testing.T)
 
 func TestAProviderThatHasTwoSendersOfAKeynoteIsNotTakenForTheirRelay(t *testing.T) {
 	t.Parallel()
-	if !knownbug.Expect(t, "senders-relay-failed-senders") {
-		holdOneRoom(t, "provider-in-keynote", 6100089, 0)
-	}
+	holdOneRoom(t, "provider-in-keynote", 6100089, 0)
 }
 
 // The viewer loses nearly everything, and the three other rooms that were in step lose some.
