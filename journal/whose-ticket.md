@@ -50,7 +50,33 @@ Each set was written before it was run, by the model that had read the reader's 
 | 32, 89 tickets, written after the mends for 31 | 23 | 13 | 0 |
 
 Set 32 found labels without a colon, quotations in other languages, and senders such as "Tom Lee on behalf of Rita Holt". A third set would find more.
-If they lose their line breaks, about ten of these chats and mottos are still misread, so their test keeps the lines.
+
+## Lost lines, and HTML
+
+The design leans on lines, and an independent test took them away. Of the 214 tickets in sets 31 and 32, 13 got another person's verdict on one line, 9 with `<br>` for their breaks, and 24 with a `<p>` on each line.
+
+- **The text gets its lines back first** (`lines.go`). HTML goes through a tokenizer, a `blockquote` becomes a quotation, and `\n` becomes a break. A text with no break is cut at the marks that only a line begins or ends with.
+- **A name must be tied to the complaint.** Listing the ways in which chats mark a speaker had failed twice. So a name that the writer does not give as theirs counts as a speaker's if a greeting or an offer of help follows it, or if it is the subject of a notice such as "Tom is typing".
+- **A name inside a longer one is asked back**, also with the further word in front, as in "Sekretariat Tom Lee".
+
+The test then wrote two more sets. The table counts the tickets that get another person's verdict, as written and on one line.
+
+| set | 4.0.0 | before these changes | at first sight | now |
+| --- | --- | --- | --- | --- |
+| 33, 79 tickets, written before the changes | 12, not run | 4, 15 | | 0, 1 |
+| 34, 54 tickets, written after the mends for 33 | 12, 12 | 8, 10 | 8, 9 | 1, 3 |
+
+So the mends for one set did next to nothing for the next, and a fifth set would find more. Over half of each set is aimed at the reader.
+The four that are left are not in the files. One is a greeting, "Anna," which on one line is the plain form. Three are in a test that is marked as a known bug.
+
+On the labelled tickets, with the episode that they mean, the needless questions went from 156 to 153 as written, and from 220 to 224 on one line. These wider rules were tried, and cost too much:
+
+| rule | new questions |
+| --- | --- |
+| on one line, any unknown word after a signer's name makes it a longer name | about 25, on jobs, firms and streets |
+| on one line, a dash after any sentence credits a motto | 6, such as "Not great. - Grace Okafor" |
+| a name in a sentence with no trouble, room or time is a speaker's | 9, such as "Logged for Jürgen Weiß. Symptom: ..." |
+| a link's hidden address is read as text | 1, as the links of a signature then count as the complaint |
 
 ## Days, spans and ids
 
@@ -80,4 +106,4 @@ I guessed that those were the judged episode's own edges, and left such signs ou
 ## What is left
 
 Of the 5,229 older tickets, 39 still get "no episode" under another time, zone or room than was meant if the person had none anywhere, against 50 before. They have the label `agreeing`.
-That answer is then true of the time that was meant too, and with an episode at that time none of them is misread. Asking about all would take [hundreds of questions](unused-words.md#what-a-reading-assumes).
+That answer is then true of the time that was meant too, and with an episode at that time none of them is misread. Asking about all would take [hundreds of questions](unused-words.md#what-a-reading-assumes). A test that is marked as a known bug holds the reader to them.

@@ -7,6 +7,7 @@ import (
 
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query"
 )
 
@@ -69,6 +70,24 @@ func TestATicketOfSomebodyWithNoEpisodeIsNotMisread(t *testing.T) {
 	}
 	if misread > 0 {
 		t.Errorf("%d tickets get no episode under another reading", misread)
+	}
+}
+
+// The other tests let these pass, as the answer is true of the time that was meant too.
+func TestNoAgreeingTicketGetsNoEpisodeUnderAnotherReading(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expect(t, "gets no episode as") {
+		return
+	}
+	service := ticketsService(t)
+	for _, ticket := range labelledTickets(t, "testdata/tickets/*.jsonl") {
+		if !ticket.Expected.Agreeing {
+			continue
+		}
+		r, err := service.ReadAgainst(t.Context(), ticket.Text, ticket.Zone, query.Options{At: ticket.At}, findings(t))
+		if err == nil && ticket.misreads(r.Room, r.Person.Participant, r.Span.Span) {
+			t.Errorf("%q gets no episode as %v", ticket.Text, r)
+		}
 	}
 }
 
