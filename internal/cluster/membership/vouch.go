@@ -24,7 +24,8 @@ func (h *Host) vouch(ctx context.Context, request *dispatch.Vouch) (waiting []ui
 			return nil, err
 		}
 	}
-	if err := h.beforeVouch(ctx); err != nil {
+	uncovered, err := h.beforeVouch(ctx, request.AcceptLoss)
+	if err != nil {
 		return nil, apierr.New(apierr.Unavailable, "node %s cannot note the vouch on its disk: %v", h.addr, err)
 	}
 	groups := h.node.Groups()
@@ -40,7 +41,8 @@ func (h *Host) vouch(ctx context.Context, request *dispatch.Vouch) (waiting []ui
 			unreadable = append(unreadable, number)
 			continue
 		}
-		if !vouch(request.Stopped...) {
+		// Its peers may have answered since, and the vouch would then give data up with nothing prepared.
+		if passedOver := slices.Contains(uncovered, number); !passedOver && !vouch(request.Stopped...) {
 			continue
 		}
 		wait := g.Wait()
@@ -68,21 +70,26 @@ func (h *Host) vouch(ctx context.Context, request *dispatch.Vouch) (waiting []ui
 		h.addr, listGroups(refused))
 }
 
-// beforeVouch names every group that has lost data, as a vouch that is refused now can take effect later. Spared says if none has.
-func (h *Host) beforeVouch(ctx context.Context) error {
+// beforeVouch lets the node prepare for the losses that a vouch covers, and returns the groups whose losses it does not cover.
+// One that covers a loss may still be refused, or not be needed. Spared says so afterwards.
+func (h *Host) beforeVouch(ctx context.Context, acceptLoss bool) (uncovered []uint32, _ error) {
 	var forgets bool
-	var lossy []uint32
+	var covered []uint32
 	for number, g := range h.node.Groups() {
 		may, lost := g.MayForget()
 		forgets = forgets || may
-		if lost {
-			lossy = append(lossy, number)
+		// While an absent node or a failing disk may hold what is missing, only --accept-loss gives it up.
+		wait := g.Wait()
+		if mayComeBack := wait.Lossy || wait.Unreadable; lost && mayComeBack && !acceptLoss {
+			uncovered = append(uncovered, number)
+		} else if lost {
+			covered = append(covered, number)
 		}
 	}
 	if !forgets || h.config.BeforeVouch == nil {
-		return nil
+		return uncovered, nil
 	}
-	return h.config.BeforeVouch(ctx, lossy)
+	return uncovered, h.config.BeforeVouch(ctx, covered)
 }
 
 // Spared reports whether all of some groups have gone on without a vouch that this node was given at a time.
