@@ -39,7 +39,7 @@ At first I let registrations through, as reports are. But a later meeting under 
 
 A node holds the shards of all its vouches until the last is settled. Otherwise a second vouch would be settled by a list that the first had cut short, or by the marks that an emptied node has written since.
 
-An independent test found two faults in the first version. A vouch that was refused still opened the duty, so a cluster that then healed by itself asked for logs. Guessing beforehand which vouches take effect was the mistake, as a plain one is kept until the peers answer. Now every vouch for a copy with lost data opens the duty, and its node settles it if the copies go on in an era from before the vouch. If another node's vouch has begun an era meanwhile, it asks even though nothing may be lost. And after a false vouch, the absent node came back with the erasure in its log, and never repeated it. A node now holds its log against the list at each start, and whenever it sets a copy aside. That costs one reading of its audit files for each start.
+An independent test found two faults in the first version. A vouch that was refused still opened the duty, so a cluster that then healed by itself asked for logs. Now a vouch that covers a loss opens the duty, and its node settles it if the copies go on in an era from before the vouch. If another node's vouch has begun an era meanwhile, it asks even though nothing may be lost. For that reason a plain vouch that is refused for a loss opens none, and [is not kept](bugs/refused-vouch-kept.md). And after a false vouch, the absent node came back with the erasure in its log, and never repeated it. A node now holds its log against the list at each start, and whenever it sets a copy aside. That costs one reading of its audit files for each start.
 
 The cost falls on clusters that log to standard output, which is the default. After a vouch that gives up shard 0's data, those shards answer no ticket and take no new session until one more command. A truthful vouch withholds nothing.
 

@@ -18,4 +18,4 @@
 
 The two requests no longer have the same bytes, as [loading an erased room again must now name the erasure](../erased-data-returns.md#a-delayed-registration). That test passes, with `TestOnlyAReloadThatNamesTheErasureBringsBackASessionOfAnErasedRoom`, and the seeded model has such a proxy.
 
-**What no fix can do.** A session that the cluster has never had, and that gives no `joined_at` or a later one, joins after the erasure by its own account. It is the twin of the next meeting's first.
+**What no fix can do.** A session that the cluster has never had, and that gives no `joined_at` or a later one, joins after the erasure by its own account. It is the twin of the next meeting's first: `TestAFirstRegistrationAfterAnErasureIsNewUnlessItsJoinedAtIsFromBefore`.

@@ -6,10 +6,10 @@
 
 **Cause.** A copy keeps a vouch until a majority answers, so that the nodes can be vouched for in any order. It also kept one that it had refused for a loss. Once every peer answers, a plain vouch covers a loss, so the kept one was acted on.
 
-**Options.** Withholding the shards for every vouch of such a copy stops the leak. But the second node may be empty only because its volume is not mounted, and the kept vouch would then give up reports that still exist.
+**Options.** Withholding the shards for every vouch of such a copy stops the leak, and was tried. A cluster whose absent node came back with everything then answered no ticket until it was given the audit logs. And the second node may be empty only because its volume is not mounted, and the kept vouch would then give up reports that still exist.
 
 **Fix.** A copy that has lost data keeps a vouch only if all its peers answer at that moment. Otherwise `status` asks again once they do, and says what would be given up.
 
-**Test.** `TestAVouchThatWasRefusedForALossGivesNothingUpLater`.
+**Tests.** `TestAVouchThatWasRefusedForALossGivesNothingUpLater` and `TestAPlainVouchThatIsRefusedForALossWithholdsNothing`.
 
 **Cost.** The operator gives that vouch a second time.

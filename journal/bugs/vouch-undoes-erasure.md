@@ -28,4 +28,21 @@ The remedy above guessed that the vouched node's log would do, and served meanwh
 
 **Tests.** `TestAnErasureOutlivesBothCopiesWhoseAuditLogsArePipes` and `TestAnOperatorCanSayThatTheLogsAreLostToo`. Their rig now asks for the room every millisecond during the vouches.
 
-**What is left.** After a false vouch, in which no node knows of a loss, nothing is withheld, and the node only repeats its own log, as the absent one does when it returns. `erase repeat` takes the others' logs then too.
+## After a false vouch
+
+**Found by** an independent test on real processes. One node was rolled back, audit file and all, and was vouched for while a second was away. The second returned and set its copies aside, but the erased room stayed. Once it repeated its audit file, the default was still open: a log on standard output cannot be read back.
+
+| option | why not, or why |
+| --- | --- |
+| withhold the shards when a copy is set aside | The cluster would stop just as it heals, and the room has been served by then |
+| read the list from the copy that is set aside | After a crash it may not have applied its last commits |
+| a second audit log in the node's directory | It would have ids, and take the whole list again at each start |
+| **a receipt of each erasure in the node's directory** | Chosen. It has only hashes, and is kept for 30 days |
+
+An erasure succeeds once a majority has its receipt, so the absent node has those that the vouch undid. Receipts only add to what a node repeats. They never settle a vouch, as a disk that was rolled back would claim to have them all. With no vouch open, `erase repeat` now also repeats the list, since another shard than the list's may have been rolled back.
+
+**Tests.** `TestANodeThatAFalseVouchLeftOutRepeatsItsErasuresThoughItsLogIsAPipe` and `TestAnOperatorCanRepeatTheListedErasuresAfterAFalseVouch`.
+
+**Cost.** Each erasure writes and syncs one more small file on each node, and a node reads them all as it starts.
+
+**What no fix can do.** Until the absent node returns, the other two have just what a true vouch would have left, and that must restore service. So they serve the room. If the vouched node's audit file has outlived the rollback, it repeats the erasure, which took about a second in one run.

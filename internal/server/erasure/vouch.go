@@ -76,7 +76,8 @@ type duty struct {
 type Mender struct {
 	Eraser *Eraser
 	// Logs returns the paths of its audit files.
-	Logs func() ([]string, error)
+	Logs     func() ([]string, error)
+	Receipts Receipts
 	// Serves says why its copies do not serve, if they do not.
 	Serves func() error
 	// Spared and SetAside are membership.Host's.
@@ -251,11 +252,10 @@ func (d *duty) weigh(answers []Progress, members int) (settled, needsLogs bool) 
 }
 
 func (v *Vouches) repeatOwnLog(ctx context.Context, m *Mender, owed []duty) error {
-	paths, err := m.Logs()
+	own, err := m.ownRecords()
 	if err != nil {
 		return err
 	}
-	own := readOwnLog(paths)
 	lostData := slices.ContainsFunc(owed, func(d duty) bool { return d.LostData })
 	if err := m.Eraser.Redo(ctx, own, lostData); err != nil {
 		return err
@@ -277,7 +277,8 @@ func (e *Eraser) SettleVouches(ctx context.Context, logs *Statements) error {
 		if err := checkMajority(logs.marksBefore(members.Cluster, earliest)); err != nil {
 			return apierr.New(apierr.Conflict, "%v. A log counts only if it reaches back to before the vouch. If they are lost for good, give --no-erasures", err)
 		}
-		owesList := slices.ContainsFunc(open, func(d duty) bool { return !d.Repeated })
+		// With no vouch open, the operator is mending a mistaken one, which may have rolled back any shard.
+		owesList := len(open) == 0 || slices.ContainsFunc(open, func(d duty) bool { return !d.Repeated })
 		if err := e.Redo(ctx, logs, owesList); err != nil {
 			return err
 		}

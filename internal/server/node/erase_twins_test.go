@@ -88,3 +88,20 @@ func TestAnErasureThatAnEarlierReleaseLoggedCannotTellASessionThatWasAheadFromAN
 		}
 	}
 }
+
+// No erasure has met the session, and it does not say that it had joined by then. So the request that a proxy has held up is,
+// byte for byte, that of somebody who joins afterwards, and who must be recorded. See journal/bugs/paused-gateway-revives-erased.md.
+func TestAFirstRegistrationAfterAnErasureIsNewUnlessItsJoinedAtIsFromBefore(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, node.Config{})
+	for room, joinedAt := range map[string]int64{"undated": 0, "ahead": time.Now().Add(time.Hour).UnixMilli(), "dated": time.Now().UnixMilli()} {
+		first := annaIn("a")
+		first.JoinedAt = joinedAt
+		c.send(room, firstToJoin)
+		check(t, c.eraseAsOperator(room, ""))
+		c.send(room, first)
+		if text := c.text(room); strings.Contains(text, first.Name) != (room != "dated") {
+			t.Errorf("the room %s has %q", room, text)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"path/filepath"
 	"slices"
 
 	"example.com/freezeframe/internal/cluster/placement"
@@ -28,15 +29,19 @@ func (n *Node) newEraser(config *Config) *erasure.Eraser {
 // It must not start before a restore has ended, as the list lacks the erasures that are still to be repeated.
 func (n *Node) logErasures(ctx context.Context, config *Config) {
 	book := erasure.NewLogbook(n.Eraser.List, config.Audit, n.server.Addr(), config.Now)
+	receipts := erasure.Receipts(filepath.Join(config.Dir, "erasures"))
 	n.server.Handle(methodLogErasures, rpc.Answer(func(ctx context.Context, news *erasure.News) (struct{}, error) {
-		return struct{}{}, book.Take(ctx, news)
+		if err := book.Take(ctx, news); err != nil {
+			return struct{}{}, err
+		}
+		return struct{}{}, receipts.Keep(news)
 	}))
 	n.running.Go(func() { book.Run(ctx) })
 	tell := func(ctx context.Context, node string, v *erasure.Vouch) (*erasure.Progress, error) {
 		return rpc.Ask[erasure.Progress](ctx, n.Peers, node, methodHearVouch, v)
 	}
 	host := n.host.Load()
-	mender := &erasure.Mender{Eraser: n.Eraser, Logs: config.Audit.Files, Serves: host.Ready, Spared: host.Spared, SetAside: host.SetAside, Tell: tell}
+	mender := &erasure.Mender{Eraser: n.Eraser, Logs: config.Audit.Files, Receipts: receipts, Serves: host.Ready, Spared: host.Spared, SetAside: host.SetAside, Tell: tell}
 	n.running.Go(func() { n.vouches.Run(ctx, mender) })
 }
 

@@ -1,0 +1,118 @@
+package node_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/cluster/shard/tombstone"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/server/erasure"
+	"example.com/freezeframe/internal/server/node"
+)
+
+// After a power cut, one node is empty and one stays away. The operator vouches for both that run, and is told to start the third.
+func TestAPlainVouchThatIsRefusedForALossWithholdsNothing(t *testing.T) {
+	t.Parallel()
+	const emptied, absent, whole = 0, 1, 2
+	c := startWithPipes(t)
+	c.send("7731", annaIn("a"))
+	check(t, c.nodes[absent].Close())
+	check(t, c.nodes[emptied].Close())
+	check(t, c.nodes[whole].Close())
+	check(t, os.RemoveAll(c.configs[emptied].Dir))
+	for _, i := range []int{whole, emptied} {
+		c.nodes[i] = must(node.Start(c.ctx, c.configs[i]))
+	}
+	route := c.nodes[whole].Route
+	c.eventually("the emptied node refuses", func() bool {
+		_, err := route.Vouch(c.ctx, c.configs[emptied].Address)
+		return apierr.Is(err, apierr.Conflict)
+	})
+	c.eventually("the other takes the vouch", func() bool {
+		_, err := route.Vouch(c.ctx, c.configs[whole].Address, c.configs[absent].Address)
+		return err == nil
+	})
+	c.nodes[absent] = must(node.Start(c.ctx, c.configs[absent]))
+	c.eventually("the room is served", func() bool {
+		ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+		defer cancel()
+		return c.nodes[whole].Router.Export(ctx, "7731", clock.Always, io.Discard) == nil
+	})
+}
+
+// Until the absent node returns, the other two have just what they would have if the snapshot were current, and nothing had been erased.
+func TestANodeThatAFalseVouchLeftOutRepeatsItsErasuresThoughItsLogIsAPipe(t *testing.T) {
+	t.Parallel()
+	const rolledBack, absent, behind = 0, 1, 2
+	c := startWithPipes(t)
+	restart := func(nodes ...int) {
+		for _, i := range nodes {
+			c.nodes[i] = must(node.Start(c.ctx, c.configs[i]))
+		}
+	}
+	stop := func(nodes ...int) {
+		for _, i := range nodes {
+			check(t, c.nodes[i].Close())
+		}
+	}
+	// With one node down, the rooms are certain to be in the snapshot.
+	stop(absent)
+	c.send("erased-room", annaIn("a"))
+	c.send("named-room", annaIn("a"))
+	stop(rolledBack)
+	dir, snapshot := c.configs[rolledBack].Dir, filepath.Join(t.TempDir(), "snapshot")
+	check(t, os.CopyFS(snapshot, os.DirFS(dir)))
+	restart(rolledBack, absent)
+	c.eventually("all are ready", func() bool { return errors.Join(c.nodes[0].Ready(), c.nodes[1].Ready(), c.nodes[2].Ready()) == nil })
+	stop(behind)
+	check(t, c.eraseAsOperator("erased-room", ""))
+	check(t, c.eraseAsOperator("named-room", annaIn("a").Participant))
+	stop(rolledBack, absent)
+	for _, receipt := range must(filepath.Glob(filepath.Join(dir, "erasures", "*"))) {
+		if bytes.Contains(must(os.ReadFile(receipt)), []byte("-room")) {
+			t.Errorf("%s has a room's id", receipt)
+		}
+	}
+
+	check(t, errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(snapshot))))
+	restart(rolledBack, behind)
+	c.eventually("the vouches bring the cluster back", func() bool {
+		for _, i := range []int{rolledBack, behind} {
+			_, _ = c.nodes[behind].Route.Vouch(c.ctx, c.configs[i].Address, c.configs[absent].Address) // it is given again until both are ready
+		}
+		return c.nodes[rolledBack].Ready() == nil && c.nodes[behind].Ready() == nil
+	})
+	if text := c.text("erased-room"); text == "" {
+		t.Fatal("the vouch has undone nothing")
+	}
+	restart(absent)
+	c.eventually("both erasures are repeated", func() bool {
+		_, gone := c.export("erased-room")
+		named, err := c.export("named-room") // which a repeat can break off
+		return apierr.Is(gone, apierr.UnknownRoom) && err == nil && !strings.Contains(strings.Join(named, ""), "Kowalska")
+	})
+}
+
+// The vouch has rolled back the room's shard, and not the one with the list. The node that could tell is gone for good.
+func TestAnOperatorCanRepeatTheListedErasuresAfterAFalseVouch(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, node.Config{})
+	anna := annaIn("a")
+	c.send("7731", anna)
+	c.listLostErasure("7731", func(at int64) []command.ErasedSession {
+		return []command.ErasedSession{tombstone.Describe("7731", &anna, at)}
+	}, nil)
+	c.eventually("the logs are taken", func() bool {
+		return c.nodes[0].Eraser.SettleVouches(c.ctx, must(erasure.ReadStatements(c.auditLogs))) == nil
+	})
+	c.expectWithout("7731", anna.Participant)
+}
