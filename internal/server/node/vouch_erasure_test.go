@@ -75,8 +75,15 @@ func TestAVouchThatWasNotNeededWithholdsNothing(t *testing.T) {
 	c.send("7732", annaIn("a")) // so that the third node is sure to have both rooms
 	check(t, c.nodes[0].Close())
 	check(t, os.RemoveAll(c.configs[0].Dir))
-	c.nodes[0] = must(node.Start(c.ctx, c.configs[0]))
+	// The third node is restarted, as the emptied one would otherwise go on by the anchor that it holds.
 	check(t, c.nodes[2].Close())
+	for _, i := range []int{2, 0} {
+		c.nodes[i] = must(node.Start(c.ctx, c.configs[i]))
+	}
+	// The emptied one now knows its place. After another restart it has heard nobody.
+	check(t, c.nodes[2].Close())
+	check(t, c.nodes[0].Close())
+	c.nodes[0] = must(node.Start(c.ctx, c.configs[0]))
 	c.eventually("the vouch is refused", func() bool {
 		_, err := c.nodes[0].Route.AcceptLoss(c.ctx, c.configs[0].Address)
 		return apierr.Is(err, apierr.Conflict)
