@@ -28,6 +28,7 @@ var (
 // Of a scenario, so many rooms are checked. Of a room, so many people are asked, spread evenly over it.
 const roomsChecked, peopleAsked = 2, 24
 
+// The kinds include two faults at once, crashes and drained relays. Each room is checked as it is, and as if it were too large for a headcount.
 func TestOnEveryKindThePagesSayWhatThePeoplesVerdictsSay(t *testing.T) {
 	t.Parallel()
 	names := strings.Split(*agreeKinds, ",")
@@ -60,25 +61,25 @@ func recordingOf(sc *scenario.Scenario) *offline.Rooms {
 }
 
 // asIfLarge is a recording whose rooms get no headcount, so that their pages go by what the windows nominate.
-// With sharing, their lanes have no budget either, as in a keynote.
 type asIfLarge struct {
 	*offline.Rooms
-	sharing bool
+	// edit, if set, changes each toll's question.
+	edit func(*timeline.TollQuestion)
 }
 
 type largeRoom struct {
 	query.Room
-	sharing bool
+	edit func(*timeline.TollQuestion)
 }
 
 func (r asIfLarge) Open(ctx context.Context, id string) (query.Room, error) {
 	room, err := r.Rooms.Open(ctx, id)
-	return largeRoom{room, r.sharing}, err
+	return largeRoom{room, r.edit}, err
 }
 
 func (r largeRoom) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error) {
-	if q.Toll != nil && r.sharing {
-		q.Toll.Budget = 0
+	if q.Toll != nil && r.edit != nil {
+		r.edit(q.Toll)
 	}
 	a, err := r.Room.Ask(ctx, q)
 	if err == nil && q.Crowd != nil {
@@ -113,16 +114,17 @@ func checkScenario(t *testing.T, sc *scenario.Scenario) {
 		c.pages = large
 		c.checkShared("a large room's list", orPanic(c.Episodes(t.Context(), c.id, c.span)).Episodes, incident.LeastHit)
 		checkNear(t, "nominated", exact, orPanic(c.Summary(t.Context(), c.id, c.span)))
-		checkNear(t, "shared", exact, orPanic(query.New(asIfLarge{rooms, true}, rooms.End).Summary(t.Context(), c.id, c.span)))
+		sharing := query.New(asIfLarge{rooms, func(q *timeline.TollQuestion) { q.Budget = 0 }}, rooms.End)
+		checkNear(t, "shared", exact, orPanic(sharing.Summary(t.Context(), c.id, c.span)))
 	}
 }
 
 // checkNear wants a summary that read only some reports to have about the totals of one that read all.
 func checkNear(t *testing.T, how string, exact, got *timeline.Summary) {
 	near := func(got, want, slack int64) bool { return max(got-want, want-got) <= slack+want/5 }
-	t.Logf("STAT %s %d %d %d %d", how, exact.Affected, got.Affected, exact.LostMs, got.LostMs)
+	t.Logf("with %s readings, %d sessions lost %d ms, and with all, %d lost %d", how, got.Affected, got.LostMs, exact.Affected, exact.LostMs)
 	if !near(int64(got.Affected), int64(exact.Affected), 2) || !near(got.LostMs, exact.LostMs, 10_000) || got.WatchedMs != exact.WatchedMs {
-		t.Errorf("FAR with %s readings, %s has %+v, and with all %+v", how, exact.Room, got.Totals, exact.Totals)
+		t.Errorf("with %s readings, %s has %+v, and with all %+v", how, exact.Room, got.Totals, exact.Totals)
 	}
 }
 
@@ -154,13 +156,13 @@ func (c roomCheck) checkShared(page string, episodes []verdict.Shared, blamers i
 		}
 		if blamesOthers(v) && !slices.ContainsFunc(episodes, same) {
 			if unlisted[v.Culprit] = append(unlisted[v.Culprit], who); len(unlisted[v.Culprit]) == blamers {
-				c.Errorf("UNLISTED %s lacks what %s of %s is told: %q at %v; it has %+v", page, who, c.id, v.Sentence, judged(v), episodes)
+				c.Errorf("%s lacks what %s of %s is told: %q at %v; it has %+v", page, who, c.id, v.Sentence, judged(v), episodes)
 			}
 		}
 	}
 	for _, e := range episodes {
 		if e.Side != verdict.Inconclusive && !c.isSaid(&e) {
-			c.Errorf("UNSAID %s has %+v, which nobody in %s is told", page, e, c.id)
+			c.Errorf("%s has %+v, which nobody in %s is told", page, e, c.id)
 		}
 	}
 }
@@ -186,7 +188,7 @@ func (c roomCheck) checkOwn(list *timeline.Episodes) {
 		}
 		v := c.ask(own.Participant, span, own.Participant)
 		if v.Side == verdict.None || blamesOthers(v) && slices.Contains(own.Senders, v.Picture.Sender.Participant) && 2*judged(v).Intersect(span).Length() > span.Length() {
-			c.Errorf("NOTOWN %+v is listed as the viewer's own in %s, and its verdict is %q at %v; shared %+v", own, c.id, v.Sentence, judged(v), list.Episodes)
+			c.Errorf("%+v is listed as the viewer's own in %s, and its verdict is %q at %v; shared %+v", own, c.id, v.Sentence, judged(v), list.Episodes)
 		}
 	}
 	for who, v := range c.verdicts {
@@ -194,7 +196,7 @@ func (c roomCheck) checkOwn(list *timeline.Episodes) {
 			return e.Participant == who && judged(v).Overlaps(during(e.Start, e.End))
 		}
 		if v.Side == verdict.Viewer && lostAsViewer(v) && !list.ViewersOmitted && !slices.ContainsFunc(list.Viewers, listed) {
-			c.Errorf("OWNUNLISTED %s of %s is told %q at %v, and has no episode of their own; shared %+v", who, c.id, v.Sentence, judged(v), list.Episodes)
+			c.Errorf("%s of %s is told %q at %v, and has no episode of their own; shared %+v", who, c.id, v.Sentence, judged(v), list.Episodes)
 		}
 	}
 }
@@ -204,7 +206,7 @@ func (c roomCheck) checkTimelines(episodes []verdict.Shared) {
 	for _, step := range []int64{1000, 30_000} {
 		chart := orPanic(c.Timeline(c.Context(), c.id, query.View{Span: c.span, Step: step}))
 		if !chart.Estimated && !slices.EqualFunc(chart.Episodes, episodes, func(a, b verdict.Shared) bool { return a.Sentence == b.Sentence }) {
-			c.Errorf("ZOOM in steps of %d ms, %s has %+v, and its list %+v", step, c.id, chart.Episodes, episodes)
+			c.Errorf("in steps of %d ms, %s has %+v, and its list %+v", step, c.id, chart.Episodes, episodes)
 		}
 		within := make([]int, chart.Steps())
 		for _, v := range c.verdicts {
@@ -214,13 +216,13 @@ func (c roomCheck) checkTimelines(episodes []verdict.Shared) {
 		}
 		for n, hit := range chart.Everyone.Hit {
 			if hit < within[n] && step > 1000 {
-				c.Errorf("STEP step %d of %d ms in %s has %d hit, and %d verdicts' episodes", n, step, c.id, hit, within[n])
+				c.Errorf("step %d of %d ms in %s has %d hit, and %d verdicts' episodes", n, step, c.id, hit, within[n])
 			}
 		}
 		for n := 0; step == 1000 && n < chart.Steps(); n += 7 {
 			if hit := chart.Everyone.Hit[n]; hit > 0 && !chart.Estimated {
 				if m := orPanic(c.Moment(c.Context(), c.id, chart.Between(n, n+1).From)); max(m.HitCount-hit, hit-m.HitCount) > 1+hit/10 || len(m.Hit) != min(100, m.HitCount) {
-					c.Errorf("MOMENT second %d of %s has %d hit, and its moment counts %d and lists %d", n, c.id, hit, m.HitCount, len(m.Hit))
+					c.Errorf("second %d of %s has %d hit, and its moment counts %d and lists %d", n, c.id, hit, m.HitCount, len(m.Hit))
 				}
 			}
 		}
@@ -239,11 +241,11 @@ func (c roomCheck) checkSummary(episodes []verdict.Shared) *timeline.Summary {
 			}
 		}
 		if lostMs += e.LostMs; e.AffectedSessions < blamers {
-			c.Errorf("SUMMARY %d verdicts in %s are on %+v", blamers, c.id, e)
+			c.Errorf("%d verdicts in %s are on %+v", blamers, c.id, e)
 		}
 	}
 	if lostMs != summary.LostMs || len(summary.Episodes) != len(episodes) {
-		c.Errorf("SUMS the summary of %s has %d episodes of %d, and its parts add up to %d ms of %d", c.id, len(summary.Episodes), len(episodes), lostMs, summary.LostMs)
+		c.Errorf("the summary of %s has %d episodes of %d, and its parts add up to %d ms of %d", c.id, len(summary.Episodes), len(episodes), lostMs, summary.LostMs)
 	}
 	return summary
 }
@@ -266,10 +268,10 @@ func (c roomCheck) checkFiles(lists map[string]*query.Affected) {
 			onIt := incident.Behind(v, []incident.Incident{i}) != "" && judged(v).Intersect(i.Span()).Length() >= 1000
 			switch {
 			case onIt && lostAsViewer(v) && listed[who] == 0 && c.ask(who, i.Span(), i.Culprit).Culprit == i.Culprit:
-				c.Errorf("OMITTED %s of %s is told %q at %v, and is not in the file of %q at %v", who, c.id, v.Sentence, judged(v), i.Sentence, i.Span())
+				c.Errorf("%s of %s is told %q at %v, and is not in the file of %q at %v", who, c.id, v.Sentence, judged(v), i.Sentence, i.Span())
 			case listed[who] > 0 && c.isStray(who, listed[who], &i):
 				v = c.ask(who, i.Span(), i.Culprit)
-				c.Errorf("STRAY %s of %s is told %q at %v, and has %d ms in the file of %q at %v", who, c.id, v.Sentence, judged(v), listed[who], i.Sentence, i.Span())
+				c.Errorf("%s of %s is told %q at %v, and has %d ms in the file of %q at %v", who, c.id, v.Sentence, judged(v), listed[who], i.Sentence, i.Span())
 			}
 		}
 	}

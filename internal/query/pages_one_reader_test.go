@@ -194,3 +194,37 @@ func TestAProvidersFileLeavesOutTheVictimsOfOtherFaults(t *testing.T) {
 	f.add("spared", meeting{people: 10, senders: 1, seconds: 140, uplink: map[int]runs{0: {{50, 58}}}}, []string{"i1", "i2"}, members...)
 	f.checkOnlyFile(t, verdict.Cohort, 32)
 }
+
+// The host reloads, and is back in a new session with the same tracks. Later their uplink fails.
+func TestASessionThatHasEndedExcusesNothingOfTheNext(t *testing.T) {
+	t.Parallel()
+	m, rooms := meeting{people: 21, senders: 1, seconds: 150, uplink: map[int]runs{0: {{100, 110}}}, muted: map[int]runs{0: {{40, 48}}}}, offline.New(offline.Options{})
+	stay := func(i int, from, to int64) {
+		s := report.Session{ID: fmt.Sprint("s-", i, "-", from), Participant: person(i), JoinedAt: at(from)}
+		orPanic(0, rooms.AddSession("1", &s))
+		for second := from; second < to; second++ {
+			r := m.report(i, second)
+			r.Seq, r.Last = second-from, report.FlagIf(second == to-1)
+			// With the host gone, a decoder invents speech.
+			if m.muted[0].has(second) {
+				r.Received[0].ConcealedMs, r.Received[0].SilentConcealedMs = report.N(1000), report.N(0)
+			}
+			orPanic(0, rooms.AddReport("1", s.ID, r))
+		}
+	}
+	stay(0, 0, 40)
+	stay(0, 48, m.seconds)
+	for i := 1; i < m.people; i++ {
+		stay(i, 0, m.seconds)
+	}
+	large := query.New(asIfLarge{Rooms: rooms}, rooms.End)
+	if away := orPanic(large.Moment(t.Context(), "1", at(44))); away.HitCount != 0 {
+		t.Errorf("%d are hit while the host is away", away.HitCount)
+	}
+	for _, step := range []int64{1000, 5000, 30_000} {
+		chart := orPanic(large.Timeline(t.Context(), "1", query.View{Span: m.span(), Step: step}))
+		if hit := chart.Everyone.Hit[chart.Index(at(105))]; hit != 20 {
+			t.Errorf("in steps of %d ms, %d are hit", step, hit)
+		}
+	}
+}

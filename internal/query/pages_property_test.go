@@ -66,7 +66,7 @@ func TestEveryPageSaysWhatEverybodysVerdictSays(t *testing.T) {
 		seeds = append(seeds, seed+1)
 	}
 	// These have shown bugs that the first ones do not.
-	seeds = append(seeds, 46, 55, 68, 97, 119, 120, 176, 229, 299, 307, 324, 466, 775, 1056, 1464)
+	seeds = append(seeds, 46, 55, 64, 68, 97, 119, 120, 176, 229, 299, 307, 324, 466, 775, 1056, 1464)
 	if testing.Short() {
 		seeds = seeds[:2]
 	}
@@ -79,8 +79,11 @@ func TestEveryPageSaysWhatEverybodysVerdictSays(t *testing.T) {
 }
 
 func TestPagesAgreeWithVerdictsOnTheHardestRandomMeetings(t *testing.T) {
-	for _, seed := range []uint64{73, 461, 487, 637, 893, 1471, 1497, 1562} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { checkRandomMeeting(t, seed) })
+	for _, seed := range []uint64{73, 461, 487, 637, 893, 1355, 1471, 1497, 1562} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			checkRandomMeeting(t, seed)
+		})
 	}
 }
 
@@ -149,8 +152,7 @@ func (s scene) checkTimeline(step int64) {
 		if lostAsViewer(v) || isShared(v) {
 			want = 1
 		}
-		// An estimate is of those who were hit in the step's average second.
-		if isShared(v) && (!chart.Estimated || step == 1000) {
+		if isShared(v) {
 			want = v.Affected
 		}
 		if got := slices.Max(chart.Everyone.Hit[chart.Index(v.Start) : chart.Index(v.End-1)+1]); got < want {

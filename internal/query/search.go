@@ -2,9 +2,11 @@ package query
 
 import (
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/diagnosis/rules"
 	"example.com/freezeframe/internal/diagnosis/timeline"
 	"example.com/freezeframe/internal/lane/clock"
@@ -23,27 +25,34 @@ const searchMargin = 10_000
 // faults returns what the room's tickets say of the sight's span, and whether some were judged without the other rooms on their relays.
 func (s *sight) faults() (_ rules.Faults, alone bool, _ error) {
 	stretches, leads := s.leads()
-	heard, gaps := make([][]rules.Testimony, len(stretches)), make([]bool, len(stretches))
+	heard, expired, audience := make([][]rules.Testimony, len(stretches)), make([]bool, len(stretches)), s.MostViewers()
+	var mu sync.Mutex
+	var consulted []*others
 	var searches errgroup.Group
 	searches.SetLimit(searchesAtOnce)
 	for i, stretch := range stretches {
 		searches.Go(func() (err error) {
 			defer panics.Panic("the search for episodes", &err)
 			room, stretch := s.room, stretch.Widen(searchMargin, searchMargin)
-			hear := func(in rules.Inquiry) ([]rules.Testimony, error) { return in.Hear(leads[i], s.count.Audience()) }
+			hear := func(in rules.Inquiry) ([]rules.Testimony, error) { return in.Hear(leads[i]) }
 			if s.count == nil {
 				hear = func(in rules.Inquiry) ([]rules.Testimony, error) { return in.HearCounted(leads[i]...) }
 				if room, err = s.foresee(stretch); err != nil {
 					return err
 				}
 			}
-			others := s.others(stretch)
-			inquiry := rules.Inquiry{Room: heeding(others.ctx, room), Span: stretch, Others: others, Thorough: s.needs&withEverybodysFault != 0}
+			inquiry := rules.Inquiry{Room: heeding(s.ctx, room), Span: stretch, Audience: audience, Thorough: s.needs&withEverybodysFault != 0}
+			inquiry.OthersAround = func(span clock.Span) relayvote.Others {
+				o := s.others(span.Widen(readsBefore, readsAfter).Intersect(rules.Reads(stretch).Widen(readsBefore, 0)))
+				mu.Lock()
+				defer mu.Unlock()
+				consulted = append(consulted, o)
+				return o
+			}
 			heard[i], err = hear(inquiry)
-			gaps[i] = others.gap != nil || apierr.Is(err, apierr.Expired)
 			// Other rooms are read from further back than the timeline shows, so they expire before it does.
-			if apierr.Is(err, apierr.Expired) {
-				inquiry.Others = nil
+			if expired[i] = apierr.Is(err, apierr.Expired); expired[i] {
+				inquiry.OthersAround = nil
 				heard[i], err = hear(inquiry)
 			}
 			return err
@@ -52,7 +61,7 @@ func (s *sight) faults() (_ rules.Faults, alone bool, _ error) {
 	err := searches.Wait()
 	found := rules.FaultsIn(slices.Concat(heard...))
 	found.Shared = slices.DeleteFunc(found.Shared, func(t rules.Testimony) bool { return !s.span.Overlaps(clock.Span{From: t.Start, To: t.End}) })
-	return found, slices.Contains(gaps, true), err
+	return found, slices.Contains(expired, true) || slices.ContainsFunc(consulted, func(o *others) bool { return o.gap != nil }), err
 }
 
 // leads returns the stretches to search, and the leads that are known of each. A room that is too large for a headcount gets most of its own from the windows.
@@ -60,9 +69,9 @@ func (s *sight) leads() (stretches []clock.Span, leads [][]*rules.Lead) {
 	if s.count != nil {
 		return timeline.InStretches(s.count.Leads(), s.span)
 	}
-	stretches, vanishings := s.Stretches(s.senders), s.Vanishings()
+	stretches, further := s.Stretches(s.senders), s.Leads()
 	for _, stretch := range stretches {
-		leads = append(leads, slices.DeleteFunc(slices.Clone(vanishings), func(l *rules.Lead) bool { return !stretch.Contains(l.Span.From) }))
+		leads = append(leads, slices.DeleteFunc(slices.Clone(further), func(l *rules.Lead) bool { return !stretch.Contains(l.Span.From) }))
 	}
 	return stretches, leads
 }

@@ -125,3 +125,15 @@ func TestASummarySaysWhatItLeavesOutOfALongRoom(t *testing.T) {
 		t.Errorf("the first hour has %d ms lost, and is cut from %v", rest.LostMs, rest.CutFrom)
 	}
 }
+
+// During an upgrade, an edge of release 4.0.0 sends the lanes no accounts of the senders, and no budget.
+func TestALaneAnswersTheTollOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	m := meeting{people: 12, senders: 2, seconds: 100, uplink: map[int]runs{0: {{40, 50}}}, muted: map[int]runs{1: {{60, 75}}}}
+	rooms := m.rooms()
+	earlier := query.New(asIfLarge{rooms, func(q *timeline.TollQuestion) { q.Senders, q.Budget = nil, 0 }}, rooms.End)
+	want, got := orPanic(rooms.Service().Summary(t.Context(), "1", m.span())), orPanic(earlier.Summary(t.Context(), "1", m.span()))
+	if got.Totals != want.Totals || want.LostMs == 0 {
+		t.Errorf("it has %+v, and with the senders' accounts %+v", got.Totals, want.Totals)
+	}
+}

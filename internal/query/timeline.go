@@ -73,8 +73,8 @@ func (d *Service) visitGrid(ctx context.Context, room string, grid timeline.Grid
 		return nil, err
 	}
 	v := &visit{ctx: ctx, id: room, grid: grid}
-	v.others = func(span clock.Span) *others {
-		return &others{ctx: ctx, relays: d.relays, cohorts: d.cohorts, room: room, reads: rules.Reads(span), read: map[relayvote.Want][]relayvote.Tally{}}
+	v.others = func(reads clock.Span) *others {
+		return &others{ctx: ctx, relays: d.relays, cohorts: d.cohorts, room: room, reads: reads, read: map[relayvote.Want][]relayvote.Tally{}}
 	}
 	v.ask = func(q *scan.Question) (*scan.Answer, error) {
 		answer, err := opened.Ask(ctx, q)
@@ -178,6 +178,7 @@ type sight struct {
 	flooded bool
 	// room is for a search for shared episodes.
 	room   foreseen
+	ctx    context.Context //nolint:containedctx // it is its visit's
 	others func(clock.Span) *others
 }
 
@@ -207,7 +208,7 @@ func (v *visit) look(need needs) (*sight, error) {
 	crowd := cmp.Or(answer.Crowd, &scan.Crowd{Vacant: true})
 	series := crowd.Cells.Series()
 	s := &sight{Crowd: timeline.NewCrowd(v.grid, &q.Cells, series), cells: q.Cells, series: series, span: v.grid.Span, extent: answer.Extent, watermark: answer.Watermark, room: foreseen{rounds: v.ask.projected("")}, others: v.others}
-	s.needs, s.flooded, s.lanes = need, answer.Flooded, answer.Lanes-answer.Resting
+	s.ctx, s.needs, s.flooded, s.lanes = v.ctx, need, answer.Flooded, answer.Lanes-answer.Resting
 	if answer.Census != nil {
 		s.census = *answer.Census
 	}

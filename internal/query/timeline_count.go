@@ -41,7 +41,7 @@ func (v *visit) refine(s *sight, m timeline.Media, byRelay bool) (timeline.Media
 		if err != nil {
 			return m, err
 		}
-		m.AddReconnections(cmp.Or(answer.Toll, new(timeline.Toll)))
+		m.AddReconnections(v.grid, cmp.Or(answer.Toll, new(timeline.Toll)))
 	}
 	return m, nil
 }

@@ -85,14 +85,31 @@ func LeadOfVanished(relay string, senders []string, span clock.Span, viewers int
 	return l
 }
 
-// Dated returns when a whole audience lost some senders, if that is about the same time as one viewer's episode. It dates their fault better.
-func (l *Lead) Dated(senders []string, episode clock.Span) (span clock.Span, alike bool) {
+// LeadOfScattered returns the lead of a relay of whose viewers about so many were losing a stream at any time of a span.
+func LeadOfScattered(relay string, stream window.Stream, span clock.Span, viewers int) *Lead {
+	return &Lead{Relay: relay, Span: span, Size: viewers, Counted: true, Losses: []Loss{{Stream: stream, Span: span}}, streams: []window.Stream{stream}}
+}
+
+// Dated returns the time of a fault that cost one viewer some senders in an episode, if a whole audience's counts date it better.
+// An end that is far from the audience's may be another fault's: the viewer's own, or one that only the audience's counts join with it.
+func (l *Lead) Dated(senders []string, episode clock.Span) (span clock.Span, better bool) {
 	for _, loss := range l.Losses {
 		if slices.Contains(senders, loss.From) {
 			span = span.Cover(loss.Span)
 		}
 	}
-	return span, l.lead != nil && Alike(episode, span)
+	if l.lead == nil || !span.Overlaps(episode) {
+		return span, false
+	}
+	// The counts show only the worst seconds of a mild loss.
+	better = Alike(episode, span) || l.Size >= Several && l.lead.Severe()
+	if episode.From > span.From+LullMs {
+		span.From = episode.From
+	}
+	if episode.To < span.To-LullMs {
+		span.To = episode.To
+	}
+	return span, better
 }
 
 // Together joins the leads of people who lost alike, and returns them in order of time.
@@ -170,7 +187,7 @@ func (s *Episode) mostHit(grid *window.Grid, all []window.Series) int {
 
 // Call finds the people of some counted leads. They are the first who were hit in the thick of each, or else the first who were there.
 func (q *Search) Call(leads []*Lead) error {
-	marked := slices.DeleteFunc(slices.Clone(leads), func(l *Lead) bool { return l.lead == nil || l.lead.Slideshow })
+	marked := slices.DeleteFunc(slices.Clone(leads), func(l *Lead) bool { return len(l.streams) == 0 || l.lead != nil && l.lead.Slideshow })
 	var hit, there window.Query
 	for _, l := range marked {
 		hit.Moments = append(hit.Moments, window.Moment{At: q.thickOf(l), Limit: calledPerLead, Relay: l.Relay, Until: q.Reads.To, Sending: l.streams})
@@ -206,10 +223,13 @@ func (q *Search) Call(leads []*Lead) error {
 
 // thickOf returns the time at which a lead's people are looked for.
 func (q *Search) thickOf(l *Lead) int64 {
-	if l.lead == nil {
+	if len(l.streams) == 0 {
 		return l.Span.From
 	}
-	thick := slices.MaxFunc(l.lead.core, func(a, b clock.Span) int { return cmp.Compare(a.Length(), b.Length()) })
+	thick := l.Span
+	if l.lead != nil {
+		thick = slices.MaxFunc(l.lead.core, func(a, b clock.Span) int { return cmp.Compare(a.Length(), b.Length()) })
+	}
 	if inside := thick.Intersect(q.Span); !inside.Empty() {
 		thick = inside
 	}

@@ -49,11 +49,15 @@ type Contest struct {
 	// feeds and claims index those of each fault, as a keynote's has thousands of feeds and a gallery's hundreds of claims.
 	feeds  []map[Feed]bool
 	claims []map[string][]Claim
+	// byMinute has the faults whose aftermaths touch each, as hours of a keynote have hundreds.
+	byMinute map[int64][]int
 }
+
+const minuteMs = 60_000
 
 // NewContest keeps the faults.
 func NewContest(faults []Fault) *Contest {
-	c := &Contest{faults: faults}
+	c := &Contest{faults: faults, byMinute: map[int64][]int{}}
 	for i := range faults {
 		feeds, claims := map[Feed]bool{}, map[string][]Claim{}
 		for _, feed := range faults[i].Feeds {
@@ -63,14 +67,32 @@ func NewContest(faults []Fault) *Contest {
 			claims[claim.Feed.From] = append(claims[claim.Feed.From], claim)
 		}
 		c.feeds, c.claims = append(c.feeds, feeds), append(c.claims, claims)
+		aftermath := Aftermath(faults[i].Span)
+		for minute := aftermath.From / minuteMs; minute*minuteMs < aftermath.To; minute++ {
+			c.byMinute[minute] = append(c.byMinute[minute], i)
+		}
 	}
 	return c
+}
+
+// AppendNear appends, in order, the faults whose aftermaths overlap a span.
+func (c *Contest) AppendNear(near []int, span clock.Span) []int {
+	first := len(near)
+	for minute := span.From / minuteMs; minute*minuteMs < span.To; minute++ {
+		for _, i := range c.byMinute[minute] {
+			if Aftermath(c.faults[i].Span).Overlaps(span) && !slices.Contains(near[first:], i) {
+				near = append(near, i)
+			}
+		}
+	}
+	slices.Sort(near[first:])
+	return near
 }
 
 // Divide gives each of a viewer's losses to a fault or to None, and returns them in order of time.
 // A loss that counts only as part of a shared fault is left out if none gets it.
 func (c *Contest) Divide(v *Viewer, losses []episode.Loss) []Share {
-	shares := make([]Share, 0, len(losses))
+	shares := make([]Share, 0, 3*len(losses)) // most are cut at both ends
 	for _, l := range losses {
 		shares = c.appendShares(shares, v, c.Dated(v, l))
 	}
@@ -91,7 +113,7 @@ func (c *Contest) Dated(v *Viewer, l episode.Loss) episode.Loss {
 
 // appendShares cuts a loss wherever the grounds can change, and gives each piece to the fault with the best.
 func (c *Contest) appendShares(shares []Share, v *Viewer, l episode.Loss) []Share {
-	near, cuts := make([]int, 0, 8), append(make([]int64, 0, 16), l.Span.From, l.Span.To)
+	near, cuts := c.AppendNear(make([]int, 0, 8), l.Span), append(make([]int64, 0, 16), l.Span.From, l.Span.To)
 	cutAt := func(span clock.Span) {
 		for _, at := range [...]int64{span.From, span.To} {
 			if l.Span.Contains(at) {
@@ -99,13 +121,10 @@ func (c *Contest) appendShares(shares []Share, v *Viewer, l episode.Loss) []Shar
 			}
 		}
 	}
-	for i := range c.faults {
-		if Aftermath(c.faults[i].Span).Overlaps(l.Span) {
-			near = append(near, i)
-			cutAt(c.faults[i].Span)
-			for _, claim := range c.claims[i][l.From] {
-				cutAt(claim.Span)
-			}
+	for _, i := range near {
+		cutAt(c.faults[i].Span)
+		for _, claim := range c.claims[i][l.From] {
+			cutAt(claim.Span)
 		}
 	}
 	slices.Sort(cuts)
@@ -196,21 +215,22 @@ func unclaimedRuns(shares []Share) (runs []*run) {
 	if !slices.ContainsFunc(shares, func(s Share) bool { return s.Fault != shares[0].Fault }) {
 		return nil // there is nobody to give them to
 	}
-	latest := map[string][]*run{}
+	var open []*run
 	for i := range shares {
 		s := &shares[i]
-		open := slices.DeleteFunc(latest[s.From], func(r *run) bool {
-			return s.Span.From > r.span.To+episode.LullMs || s.Span.From >= r.span.To && s.Fault != r.shares[0].Fault
+		open = slices.DeleteFunc(open, func(r *run) bool {
+			parted := r.shares[0].From == s.From && s.Span.From >= r.span.To && s.Fault != r.shares[0].Fault
+			return parted || s.Span.From > r.span.To+episode.LullMs
 		})
-		if s.Ground <= Reaches {
-			at := slices.IndexFunc(open, func(r *run) bool { return r.shares[0].Fault == s.Fault })
-			if at < 0 {
-				at, open = len(open), append(open, new(run))
-				runs = append(runs, open[at])
-			}
-			open[at].shares, open[at].span = append(open[at].shares, s), open[at].span.Cover(s.Span)
+		if s.Ground > Reaches {
+			continue
 		}
-		latest[s.From] = open
+		at := slices.IndexFunc(open, func(r *run) bool { return r.shares[0].From == s.From && r.shares[0].Fault == s.Fault })
+		if at < 0 {
+			at, open = len(open), append(open, new(run))
+			runs = append(runs, open[at])
+		}
+		open[at].shares, open[at].span = append(open[at].shares, s), open[at].span.Cover(s.Span)
 	}
 	return runs
 }

@@ -28,8 +28,8 @@ const (
 	// Some tickets seldom find a further fault: those of a lone viewer, and those of a relay that a known fault reaches. A ticket's cost
 	// grows with the room, so a search spends spareWitnesses on them, divided by its audience, and mostSpare at most.
 	spareWitnesses, mostSpare = 4000, 32
-	// A thorough search hears up to mostContested more, whose losses two faults contend for.
-	mostContested = 300
+	// A thorough search spends contestedWitnesses more in the same way, on those whose losses two faults contend for.
+	contestedWitnesses, mostContested = 30_000, 200
 	// mostSendersHeard bounds the senders' own tickets, which are the dearest.
 	mostSendersHeard = 4
 )
@@ -40,6 +40,10 @@ type Inquiry struct {
 	Span clock.Span
 	// Others is the other rooms on the relays, and may be nil.
 	Others relayvote.Others
+	// OthersAround, if set, gives each ticket its own in their place, which reach as far as for a verdict on that span.
+	OthersAround func(clock.Span) relayvote.Others
+	// Audience is how many viewers the room has at most. If it is 0, the windows' counts say.
+	Audience int
 	// Thorough is for a page that says of each person which fault hit them, and that may take seconds.
 	Thorough bool
 }
@@ -51,12 +55,12 @@ func (in Inquiry) HearCounted(more ...*Lead) ([]Testimony, error) {
 	if err != nil {
 		return nil, err
 	}
-	return in.hear(append(leads, more...), audience, search.Call)
+	return in.hear(append(leads, more...), max(audience, in.Audience), search.Call)
 }
 
-// Hear returns what the tickets say of some leads that name their people, in a room of so many viewers.
-func (in Inquiry) Hear(leads []*Lead, audience int) ([]Testimony, error) {
-	return in.hear(leads, audience, func([]*Lead) error { return nil })
+// Hear returns what the tickets say of some leads that name their people.
+func (in Inquiry) Hear(leads []*Lead) ([]Testimony, error) {
+	return in.hear(leads, in.Audience, func([]*Lead) error { return nil })
 }
 
 func (in Inquiry) hear(leads []*Lead, audience int, call func([]*Lead) error) ([]Testimony, error) {
@@ -88,10 +92,10 @@ func (in Inquiry) hear(leads []*Lead, audience int, call func([]*Lead) error) ([
 		}
 	}
 	if in.Thorough && audience < crowdedRoom {
-		j.spare += mostContested
+		j.spare += min(mostContested, contestedWitnesses/max(1, audience))
 	}
 	err := j.sit(slices.Concat(j.sendersInDoubt(), j.contested()))
-	return j.heard, err
+	return j.withoutOutvoted(), err
 }
 
 // jury is the hearing of one inquiry.
@@ -162,7 +166,7 @@ func (j *jury) addRests() {
 
 // choose returns the cases of the next sitting. Leads of one time are likely to be one fault, so it takes only a few of those.
 func (j *jury) choose(alongside int) (chosen []*leadCase) {
-	contest := fault.NewContest(blamedIn(j.heard))
+	contest := fault.NewContest(blamedIn(j.seconded()))
 	var offChance []*leadCase
 	take := func(c *leadCase) bool {
 		meanwhile := 0
@@ -182,6 +186,8 @@ func (j *jury) choose(alongside int) (chosen []*leadCase) {
 			continue
 		}
 		switch ground := c.groundIn(contest); {
+		case j.awaitsSecond(c):
+			take(c)
 		case ground >= fault.Neighbour:
 		case ground == fault.NoGround && (!c.lone || c.Counted):
 			take(c)
@@ -212,6 +218,8 @@ type juror struct {
 	lead        *Lead
 	// contested says that they are heard only for their own share. Pages hear more or fewer such, and must still list the same episodes.
 	contested bool
+	// odd says that what they said needs a second.
+	odd bool
 }
 
 func nextJurors(cases []*leadCase) (jurors []juror) {
@@ -222,6 +230,22 @@ func nextJurors(cases []*leadCase) (jurors []juror) {
 		c.tried++
 	}
 	return jurors
+}
+
+// prolongChronic lets the fault of a relay that fails its viewers one at a time last for as long as its leads follow each other.
+// One ticket tells of only one bout.
+func (j *jury) prolongChronic(t *Testimony) {
+	const boutsApartMs = 30_000
+	span := t.span()
+	for grew := true; grew; {
+		grew = false
+		for _, c := range j.cases {
+			if wider := span.Cover(c.Span); c.Relay == t.Culprit && wider != span && c.Span.Overlaps(span.Widen(boutsApartMs, boutsApartMs)) {
+				span, grew = wider, true
+			}
+		}
+	}
+	t.Start, t.End, t.Fault.Span = span.From, span.To, t.Fault.Span.Cover(span)
 }
 
 // sendersInDoubt returns the senders whose viewers' tickets blame nobody, or have no episode. Their own may say more.
@@ -281,13 +305,59 @@ func (j *jury) sit(jurors []juror) error {
 	for i, who := range jurors {
 		tickets.Go(func() (err error) {
 			defer panics.Panic("a juror's ticket", &err)
-			said[i], err = j.testimonyOf(who)
+			own := *j
+			if j.OthersAround != nil {
+				own.Others = j.OthersAround(who.lead.Span.Widen(juryMarginMs, juryMarginMs))
+			}
+			said[i], err = own.testimonyOf(who)
+			for n := range said[i] {
+				t := &said[i][n]
+				if t.chronic() {
+					j.prolongChronic(t)
+				} else {
+					t.odd = j.isOdd(who, t, n)
+				}
+			}
 			return err
 		})
 	}
 	err := tickets.Wait()
 	j.heard = append(j.heard, slices.Concat(said...)...)
 	return err
+}
+
+// isOdd reports whether a juror's nth testimony may not be what most of a lead's viewers would say: it is on a lesser
+// finding or on another time, or the juror sends too, and has seen their audience's trouble.
+func (j *jury) isOdd(who juror, t *Testimony, nth int) bool {
+	if who.lead.Size < episode.Several || !slices.Contains(who.lead.People, who.participant) {
+		return false
+	}
+	sends := slices.ContainsFunc(j.cases, func(c *leadCase) bool {
+		return slices.ContainsFunc(c.Losses, func(l Loss) bool { return l.From == who.participant })
+	})
+	return nth > 0 || sends || !episode.Alike(t.Fault.Span, who.lead.Span)
+}
+
+// lacksSecond reports whether a testimony is odd, and nobody else has blamed the same.
+func (j *jury) lacksSecond(t *Testimony) bool {
+	return t.odd && t.blames() && !slices.ContainsFunc(j.heard, func(o Testimony) bool { return o.participant != t.participant && t.sameFault(&o) })
+}
+
+// seconded returns the testimonies that need no further juror.
+func (j *jury) seconded() []Testimony {
+	return slices.DeleteFunc(slices.Clone(j.heard), func(t Testimony) bool { return j.lacksSecond(&t) })
+}
+
+// withoutOutvoted returns all testimonies but the odd ones that two more of the same lead's people did not second.
+func (j *jury) withoutOutvoted() []Testimony {
+	return slices.DeleteFunc(slices.Clone(j.heard), func(t Testimony) bool {
+		return j.lacksSecond(&t) && slices.ContainsFunc(j.cases, func(c *leadCase) bool { return c.Lead == t.lead && c.tried >= jurorsPerLead })
+	})
+}
+
+// awaitsSecond reports whether one of a case's people has blamed what nobody else has.
+func (j *jury) awaitsSecond(c *leadCase) bool {
+	return slices.ContainsFunc(j.heard, func(t Testimony) bool { return t.lead == c.Lead && j.lacksSecond(&t) })
 }
 
 // oneAtATime lets a sitting's tickets share the other rooms. It does not embed them, so that no method can pass without the lock.

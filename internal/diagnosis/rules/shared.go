@@ -62,6 +62,22 @@ func (in Inquiry) SharedEpisodes() ([]verdict.Shared, error) {
 
 func (t *Testimony) blames() bool { return t.Side == verdict.Sender || t.Side == verdict.Relay }
 
+// chronic reports whether a testimony blames a relay that fails its viewers one at a time.
+func (t *Testimony) chronic() bool { return t.Side == verdict.Relay && t.Rule == ruleChronic.name }
+
+// outweighs reports whether a testimony dates a fault whatever another says: that one is on a single bout of it, or is heard
+// only for its own share, or speaks for far fewer viewers, whose own trouble may have run into the fault.
+func (t *Testimony) outweighs(o *Testimony) bool {
+	const farMore = 4
+	switch {
+	case t.chronic() != o.chronic():
+		return t.chronic()
+	case t.contested != o.contested:
+		return o.contested
+	}
+	return !t.chronic() && t.lead.Size >= farMore*o.lead.Size && t.span().Overlaps(o.span())
+}
+
 // blamedIn returns the faults of the senders and the relays that some testimonies blame.
 func blamedIn(heard []Testimony) (faults []fault.Fault) {
 	var joined []Testimony
@@ -132,8 +148,8 @@ func withTestimony(all []Testimony, t Testimony) []Testimony {
 func (t *Testimony) joinedWith(o *Testimony) Testimony {
 	both := *t
 	switch {
-	case o.contested && !t.contested:
-	case t.contested && !o.contested:
+	case t.outweighs(o):
+	case o.outweighs(t):
 		both = *o
 	default:
 		if cmp.Or(o.AffectedThere, o.Affected) > cmp.Or(t.AffectedThere, t.Affected) {

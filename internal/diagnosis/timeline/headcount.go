@@ -135,17 +135,6 @@ func (h *Headcount) count(stream window.Stream, states []state, relays []string)
 	}
 }
 
-// Audience is the most sessions that were watching in one step.
-func (h *Headcount) Audience() int {
-	watching := make([]int, h.grid.Steps())
-	for _, s := range h.spells[place{}] {
-		for step := s.first; step < s.end; step++ {
-			watching[step]++
-		}
-	}
-	return slices.Max(watching)
-}
-
 // Recount puts the count in place of the media's estimates.
 func (h *Headcount) Recount(m *Media) {
 	set := func(a Audience, p place) {

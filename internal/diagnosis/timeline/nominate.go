@@ -71,6 +71,7 @@ func (n *nomination) join(o *nomination) {
 // nominator goes through a lane's windows once.
 type nominator struct {
 	*TollQuestion
+	contest   *fault.Contest
 	airtimes  map[window.Stream]episode.Airtime
 	attendees []attendee // by slot
 	entries   int
@@ -79,7 +80,10 @@ type nominator struct {
 }
 
 func newNominator(q *TollQuestion, sessions int) *nominator {
-	n := &nominator{TollQuestion: q, airtimes: map[window.Stream]episode.Airtime{}, attendees: make([]attendee, sessions), watchedMs: make([]int64, q.Grid.Steps())}
+	n := &nominator{
+		TollQuestion: q, contest: fault.NewContest(q.Faults), airtimes: map[window.Stream]episode.Airtime{},
+		attendees: make([]attendee, sessions), watchedMs: make([]int64, q.Grid.Steps()),
+	}
 	for _, s := range q.Streams {
 		var off episode.Airtime
 		for _, span := range s.Airtime.Off {
@@ -173,7 +177,7 @@ func (n *nominator) nominate(a *attendee, next nomination) {
 }
 
 // finish adds the nominations that follow from all of a session's visits, and puts them in order.
-func (n *nominator) finish(a *attendee, contest *fault.Contest) {
+func (n *nominator) finish(a *attendee) {
 	slices.SortFunc(a.visits, func(x, y visit) int {
 		return cmp.Or(cmp.Compare(x.From, y.From), cmp.Compare(x.To, y.To), cmp.Compare(x.relay, y.relay), cmp.Compare(x.streams, y.streams))
 	})
@@ -195,7 +199,7 @@ func (n *nominator) finish(a *attendee, contest *fault.Contest) {
 	}
 	// Some browsers book nothing that the windows could mark.
 	for i := range n.Faults {
-		if span := n.Faults[i].Span; span.Overlaps(stay) && contest.Reached(i, &a.Viewer) {
+		if span := n.Faults[i].Span; span.Overlaps(stay) && n.contest.Reached(i, &a.Viewer) {
 			n.nominate(a, nomination{Span: span})
 		}
 	}
@@ -205,6 +209,7 @@ func (n *nominator) finish(a *attendee, contest *fault.Contest) {
 // inParts joins the nominations that are near each other, and cuts them to a stay and at the borders of the toll's parts.
 func (n *nominator) inParts(all []nomination, stay clock.Span) (cut []nomination) {
 	slices.SortFunc(all, func(x, y nomination) int { return cmp.Compare(x.From, y.From) })
+	cut = make([]nomination, 0, len(all))
 	for i := 0; i < len(all); {
 		joined := all[i]
 		for i++; i < len(all) && all[i].From < joined.To+joinMs; i++ {

@@ -50,6 +50,7 @@ func (c *Crowd) sending(stream window.Stream, senders []Uplink) (s sending) {
 		u := Uplink{Participant: stream.From, Reports: make([]int, c.grid.Steps()), Off: map[string][]clock.Span{stream.Track: told.Off}}
 		senders = append(slices.Clip(senders), u)
 	}
+	var live []bool
 	for i := range senders {
 		u := &senders[i]
 		if u.Participant != stream.From {
@@ -61,6 +62,7 @@ func (c *Crowd) sending(stream window.Stream, senders []Uplink) (s sending) {
 		}
 		if s.steps == nil {
 			s = sending{make([]airing, c.grid.Steps()), make([]bool, seconds.Steps()), make([]bool, seconds.Steps())}
+			live = make([]bool, seconds.Steps())
 		}
 		for _, span := range u.Unmade[stream.Track] {
 			for at, end := seconds.touching(span); at < end; at++ {
@@ -85,10 +87,15 @@ func (c *Crowd) sending(stream window.Stream, senders []Uplink) (s sending) {
 		}
 		for at := range own {
 			s.paused[at] = s.paused[at] || own[at]
+			live[at] = live[at] || !own[at] && u.Reports[at/int(c.grid.Step/second)] > 0
 		}
 		for step := range s.steps {
 			s.steps[step] = max(s.steps[step], c.airingOf(u, step, own))
 		}
+	}
+	// A session that has ended has its tracks off for good, and the sender may be back in another.
+	for at := range s.paused {
+		s.paused[at] = s.paused[at] && !live[at]
 	}
 	return s
 }

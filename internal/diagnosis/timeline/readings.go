@@ -21,6 +21,9 @@ const (
 	baselineMs, bookedMs = 15 * second, 8 * second
 	// Of a class of manyAlike or more, readOfMany are read. The others take the middle one, so that one viewer's own trouble is not copied to thousands.
 	manyAlike, readOfMany = 8, 3
+	// A class of alwaysRead or more is read whatever the budget. A lane spends a quarter of that on smaller ones, as scattered sessions
+	// are dearer to read than neighbours, and leastBudget however many lanes share the room's.
+	alwaysRead, leastBudget = 200, 40_000
 )
 
 // reading is what one session's own reports show of one nomination.
@@ -55,14 +58,22 @@ func (n *nomination) anchor() clock.Span {
 // scaled puts some seconds on a scale on which each step is half as much again.
 func scaled(seconds int64) int { return int(math.Log(float64(1+seconds)) / math.Log(1.5)) }
 
-func (q *TollQuestion) classOf(a *attendee, n *nomination) class {
-	c := class{marked: n.streams, throughout: ^streamSet(0), length: scaled(n.anchor().Length() / second), hurt: scaled(int64(bits.OnesCount64(n.hurt)))}
-	for i := range q.Faults {
-		if f := &q.Faults[i]; !f.Private && f.Span.Overlaps(n.anchor()) {
+// coarse is the class whatever the fault and the streams.
+func (c class) coarse() class {
+	if c.throughout != c.watched {
+		return class{length: c.length, hurt: c.hurt, watched: 1}
+	}
+	return class{length: c.length, hurt: c.hurt}
+}
+
+func (n *nominator) classOf(a *attendee, nom *nomination) class {
+	c := class{marked: nom.streams, throughout: ^streamSet(0), length: scaled(nom.anchor().Length() / second), hurt: scaled(int64(bits.OnesCount64(nom.hurt)))}
+	for _, i := range n.contest.AppendNear(make([]int, 0, 8), nom.anchor()) {
+		if f := &n.Faults[i]; !f.Private && f.Span.Overlaps(nom.anchor()) {
 			c.firstFault, c.lastFault = cmp.Or(c.firstFault, i+1), i+1
 		}
 	}
-	near := n.anchor().Widen(2*second, 0)
+	near := nom.anchor().Widen(2*second, 0)
 	for _, v := range a.visits {
 		if v.Overlaps(near) {
 			c.watched, c.throughout = c.watched|v.streams, c.throughout&v.streams
@@ -88,49 +99,84 @@ func (q *TollQuestion) ends(a *attendee, n *nomination) clock.Span {
 	return ends
 }
 
-// chooseReadings gives each nomination a reading, and returns those that must be made. Shared says that some serve others too.
-func (n *nominator) chooseReadings() (readings []*reading, shared bool) {
-	var trackSeconds int64
-	n.eachNomination(func(_ uint32, a *attendee, nom *nomination) {
-		trackSeconds += int64(max(1, bits.OnesCount64(uint64(a.visits[0].streams|nom.streams)))) * n.ends(a, nom).Length() / second
-	})
-	own := func(slot uint32, nom *nomination) *reading {
-		nom.reading = &reading{slot: slot, of: nom}
-		readings = append(readings, nom.reading)
-		return nom.reading
-	}
-	if n.Everybody || trackSeconds <= n.Budget {
-		n.eachNomination(func(slot uint32, _ *attendee, nom *nomination) { own(slot, nom) })
-		return readings, false
-	}
-	type members struct {
-		first *reading
-		count int
-	}
-	classes := map[class]members{}
-	n.eachNomination(func(slot uint32, a *attendee, nom *nomination) {
-		key := n.classOf(a, nom)
-		m := classes[key]
-		switch m.count++; {
-		case m.first == nil:
-			m.first = own(slot, nom)
-		case m.count >= manyAlike && len(m.first.rivals) < readOfMany-1:
-			m.first.rivals = append(m.first.rivals, own(slot, nom))
-		default:
-			nom.reading, shared = m.first, true
-		}
-		classes[key] = m
-	})
-	return readings, shared
+// nominee is a nomination, and whose it is.
+type nominee struct {
+	slot uint32
+	*nomination
 }
 
-func (n *nominator) eachNomination(do func(slot uint32, a *attendee, nom *nomination)) {
+// costOf is about how many seconds of tracks it takes to read a nomination.
+func (n *nominator) costOf(who nominee) int64 {
+	a := &n.attendees[who.slot]
+	return int64(max(1, bits.OnesCount64(uint64(a.visits[0].streams|who.streams)))) * n.ends(a, who.nomination).Length() / second
+}
+
+// chooseReadings gives each nomination a reading, and returns those that must be made. Shared says that some serve others too.
+func (n *nominator) chooseReadings() (readings []*reading, shared bool) {
+	var all []nominee
+	var cost int64
 	for slot := range n.attendees {
-		a := &n.attendees[slot]
-		for i := range a.nominations {
-			do(uint32(slot), a, &a.nominations[i])
+		for i := range n.attendees[slot].nominations {
+			all = append(all, nominee{uint32(slot), &n.attendees[slot].nominations[i]})
+			cost += n.costOf(all[len(all)-1])
 		}
 	}
+	var classes [][]nominee
+	if n.Everybody || cost <= n.Budget {
+		classes = slices.Collect(slices.Chunk(all, 1))
+	} else {
+		classes = n.classesOf(all)
+	}
+	for _, members := range classes {
+		first := &reading{slot: members[0].slot, of: members[0].nomination}
+		readings = append(readings, first)
+		for i, m := range members {
+			m.reading = first
+			if 0 < i && i < readOf(members) {
+				m.reading = &reading{slot: m.slot, of: m.nomination}
+				first.rivals, readings = append(first.rivals, m.reading), append(readings, m.reading)
+			}
+		}
+	}
+	return readings, len(readings) < len(all)
+}
+
+// readOf is how many of a class are read.
+func readOf(members []nominee) int {
+	if len(members) >= manyAlike {
+		return readOfMany
+	}
+	return 1
+}
+
+// classesOf sorts nominations into classes. Those that the budget does not reach, which are the smallest, are joined into coarse ones.
+func (n *nominator) classesOf(all []nominee) (classes [][]nominee) {
+	type sorted struct {
+		class
+		members []nominee
+	}
+	var fine []*sorted
+	byClass := map[class]*sorted{}
+	for _, who := range all {
+		c := n.classOf(&n.attendees[who.slot], who.nomination)
+		if byClass[c] == nil {
+			byClass[c] = &sorted{class: c}
+			fine = append(fine, byClass[c])
+		}
+		byClass[c].members = append(byClass[c].members, who)
+	}
+	slices.SortStableFunc(fine, func(a, b *sorted) int { return cmp.Compare(len(b.members), len(a.members)) })
+	budget, coarse := max(n.Budget/4, leastBudget), map[class]int{}
+	for _, s := range fine {
+		if budget -= int64(readOf(s.members)) * n.costOf(s.members[0]); budget >= 0 || len(s.members) >= alwaysRead {
+			classes = append(classes, s.members)
+		} else if at, known := coarse[s.coarse()]; known {
+			classes[at] = append(classes[at], s.members...)
+		} else {
+			coarse[s.coarse()], classes = len(classes), append(classes, s.members)
+		}
+	}
+	return classes
 }
 
 // lostShare is the thousandths of its anchor in which a reading lost something.

@@ -52,9 +52,10 @@ func (c *Crowd) ReconnectionsQuestion(census *Census) *TollQuestion {
 }
 
 // AddReconnections adds the answer to a ReconnectionsQuestion to an estimate.
-func (m *Media) AddReconnections(toll *Toll) {
+func (m *Media) AddReconnections(g Grid, toll *Toll) {
 	for step, reconnecting := range toll.Hit {
-		m.Everyone.Hit[step] += reconnecting
-		m.Everyone.Watching[step] = max(m.Everyone.Watching[step], m.Everyone.Hit[step])
+		// In a long step, the same people may be hit before or after they reconnect. Only those of its average second are sure to be others.
+		m.Everyone.Hit[step] = max(m.Everyone.Hit[step]+int(toll.LostMs[step]/g.Step), reconnecting)
+		m.Everyone.Watching[step] = max(m.Everyone.Watching[step]+int(toll.LostMs[step]/g.Step), m.Everyone.Hit[step])
 	}
 }

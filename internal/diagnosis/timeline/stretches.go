@@ -44,7 +44,7 @@ func (c *Crowd) Stretches(senders []Uplink) []clock.Span {
 			}
 		}
 	}
-	for _, l := range c.Vanishings() {
+	for _, l := range c.Leads() {
 		for step, end := c.grid.touching(l.Span); step < end; step++ {
 			troubled[step] = true
 		}

@@ -60,7 +60,6 @@ func (q *TollQuestion) Need() *summary.Need {
 // tollTaker is one lane's work on a question.
 type tollTaker struct {
 	*nominator
-	contest  *fault.Contest
 	readings []*reading
 	toll     *Toll
 }
@@ -69,7 +68,7 @@ type tollTaker struct {
 // function that it returns, during which the lane may change. That gives up once late fails.
 func (q *TollQuestion) Read(lane Lane, sets []*summary.Set) (settle func(_ Senders, late func() error) (*Toll, error), err error) {
 	r := lane.Roster()
-	t := &tollTaker{nominator: newNominator(q, r.Len()), contest: fault.NewContest(q.Faults), toll: &Toll{ByFault: make([]Totals, len(q.Faults)+1)}}
+	t := &tollTaker{nominator: newNominator(q, r.Len()), toll: &Toll{ByFault: make([]Totals, len(q.Faults)+1)}}
 	for _, s := range summary.Within(sets, q.Need().Ends) {
 		t.read(s)
 	}
@@ -80,7 +79,7 @@ func (q *TollQuestion) Read(lane Lane, sets []*summary.Set) (settle func(_ Sende
 			continue
 		}
 		a.Participant, a.Tags = r.Participant(slot), r.Tags(slot)
-		t.finish(a, t.contest)
+		t.finish(a)
 	}
 	if t.entries >= mostEntries {
 		return nil, apierr.New(apierr.TooLarge, "this room had too much trouble to sum up at once; ask about a shorter span")
@@ -103,13 +102,16 @@ func (t *tollTaker) settle(senders Senders, late func() error) (*Toll, error) {
 	// A lane's thousands of sessions have a few hundred sets of tags.
 	byTags, typical := map[report.Tags]Totals{}, map[*reading]*reading{}
 	var losses []episode.Loss
+	var shares []fault.Share
 	for slot := range t.attendees {
 		a := &t.attendees[slot]
-		losses = losses[:0]
+		shares = shares[:0]
+		// Nominations lie too far apart for one's losses to bear on another's.
 		for i := range a.nominations {
-			losses = a.nominations[i].appendLosses(losses, typical)
+			losses = a.nominations[i].appendLosses(losses[:0], typical)
+			shares = append(shares, t.contest.Divide(&a.Viewer, losses)...)
 		}
-		lost := t.byFault(t.contest.Divide(&a.Viewer, losses))
+		lost := t.byFault(shares)
 		switch {
 		case t.Victims && len(lost[0]) > 0:
 			t.toll.Victims = append(t.toll.Victims, Victim{Participant: a.Participant, Lost: lost[0]})

@@ -17,6 +17,9 @@ const maxListed = report.MaxTracks
 // maxTracksPassed lists fewer tracks of a session that sends far more than a client does, as each costs a pass over all that it sent.
 const maxTracksPassed = 32 << 20
 
+// JustEnded is for how long a sender's session is shown after its last report, in ms.
+const JustEnded = 15 * second
+
 // SenderReads is when the reports end that UplinkOf needs: those of a ticket, as only the time before tells some faults from a pause.
 func SenderReads(g Grid) clock.Span { return rules.Reads(g.Span) }
 
@@ -32,8 +35,26 @@ func UplinkOf(g Grid, s *report.Session, reports []account.Placed) Uplink {
 		allSent += len(reports[i].Sent)
 	}
 	listed := min(maxListed, maxTracksPassed/allSent)
+	noteTrack := func(sent *report.Sent) {
+		if _, seen := u.Off[sent.Track]; seen || len(u.Off) >= listed {
+			return
+		}
+		stream := window.Stream{From: s.Participant, Track: sent.Track, Kind: sent.Kind}
+		lacking := g.clip(starved(stream))
+		u.Off[sent.Track], u.Starved = g.clip(off(stream)), append(u.Starved, lacking...)
+		if sent.Kind == report.Video && len(lacking) > 0 {
+			u.Unmade[sent.Track] = lacking
+		}
+		if times := g.clip(failing(stream)); len(times) > 0 && len(u.Off[sent.Track]) > 0 {
+			u.Failing[sent.Track] = times
+		}
+	}
 	for i := range reports {
 		r := &reports[i]
+		// A session that has just ended says that its tracks are off, as between a page's reloading and its return.
+		for j := 0; j < len(r.Sent) && (g.Contains(r.At.End) || r.Last.On() && r.At.End < g.From); j++ {
+			noteTrack(&r.Sent[j])
+		}
 		if !g.Contains(r.At.End) {
 			continue
 		}
@@ -46,17 +67,6 @@ func UplinkOf(g Grid, s *report.Session, reports []account.Placed) Uplink {
 		fold(&u.RTT[step], r.RTT, highest)
 		var limited, muted bool
 		for _, sent := range r.Sent {
-			if _, seen := u.Off[sent.Track]; !seen && len(u.Off) < listed {
-				stream := window.Stream{From: s.Participant, Track: sent.Track, Kind: sent.Kind}
-				lacking := g.clip(starved(stream))
-				u.Off[sent.Track], u.Starved = g.clip(off(stream)), append(u.Starved, lacking...)
-				if sent.Kind == report.Video && len(lacking) > 0 {
-					u.Unmade[sent.Track] = lacking
-				}
-				if times := g.clip(failing(stream)); len(times) > 0 && len(u.Off[sent.Track]) > 0 {
-					u.Failing[sent.Track] = times
-				}
-			}
 			fold(&u.Packets[step], sent.Packets, sum)
 			fold(&u.Lost[step], sent.Lost, sum)
 			limited, muted = limited || sent.Limited > report.LimitNone, muted || sent.Muted.On()

@@ -80,7 +80,7 @@ func (a *Answer) uplinks(q *Question, lane Lane) error {
 	if q.Uplink == nil {
 		return nil
 	}
-	shown, ends := q.Uplink.Grid.Widen(timeline.Context, timeline.Context), timeline.SenderReads(q.Uplink.Grid)
+	shown, ends := q.Uplink.Grid.Widen(timeline.JustEnded, timeline.Context), timeline.SenderReads(q.Uplink.Grid)
 	slots, err := sessionsToRead(lane, q.Uplink.Participants, nil, shown)
 	if err != nil {
 		return err
