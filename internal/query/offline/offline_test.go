@@ -106,6 +106,8 @@ func answers(t *rapid.T, d *query.Service, tickets []Ticket) (all []string) {
 	first := tickets[0]
 	note(d.Timeline(t.Context(), first.Room, query.View{Span: clock.Span{From: *first.From, To: *first.To}, Participant: first.Participant}))
 	note(d.Moment(t.Context(), first.Room, *first.From+20_000))
+	note(d.Summary(t.Context(), first.Room, clock.Span{From: *first.From, To: *first.To}))
+	note(d.AllEpisodes(t.Context(), first.Room, clock.Span{From: *first.From, To: *first.To}))
 	return all
 }
 
