@@ -167,13 +167,10 @@ func (c roomCheck) checkShared(page string, episodes []verdict.Shared, blamers i
 	}
 }
 
-// isSaid reports whether somebody's verdict on an episode's time, or on a part of it, blames its culprit.
+// isSaid reports whether somebody's verdict on an episode's time blames its culprit, as when an agent opens that episode.
 func (c roomCheck) isSaid(e *verdict.Shared) bool {
-	const marginMs, partMs = 2000, 6000
+	const marginMs = 2000
 	spans := []clock.Span{during(e.Start, e.End).Widen(marginMs, marginMs), during(e.Start, e.End)}
-	for from := e.Start - marginMs; from < e.End; from += 1000 {
-		spans = append(spans, during(from, from+partMs))
-	}
 	return slices.ContainsFunc(spans, func(span clock.Span) bool {
 		return slices.ContainsFunc(c.everybody, func(who string) bool { return c.ask(who, span, e.Culprit).Culprit == e.Culprit })
 	})

@@ -228,3 +228,20 @@ func TestASessionThatHasEndedExcusesNothingOfTheNext(t *testing.T) {
 		}
 	}
 }
+
+// A search ends after 15 minutes, and this fault crosses that border.
+func TestAnEpisodeInTwoStretchesIsListedOnce(t *testing.T) {
+	t.Parallel()
+	m := meeting{people: 6, senders: 1, seconds: 1100, noCameras: true, uplink: map[int]runs{}}
+	for from := int64(40); from < 900; from += 30 {
+		m.uplink[0] = append(m.uplink[0], [2]int64{from, from + 6})
+	}
+	m.uplink[0] = append(m.uplink[0], [2]int64{915, 960})
+	rooms := m.rooms()
+	for name, service := range map[string]*query.Service{"small": rooms.Service(), "large": query.New(asIfLarge{Rooms: rooms}, rooms.End)} {
+		episodes := orPanic(service.Episodes(t.Context(), "1", m.span())).Episodes
+		if last := episodes[len(episodes)-1]; len(episodes) != len(m.uplink[0]) || last.Start > at(916) || last.End < at(959) {
+			t.Errorf("a %s room has %d episodes of %d, and the last is %+v", name, len(episodes), len(m.uplink[0]), last)
+		}
+	}
+}

@@ -26,7 +26,7 @@ func (c *Crowd) scatterings() (leads []*rules.Lead) {
 	}
 	steps, stream := max(1, int(minuteMs/c.grid.Step)), c.streams[0]
 	latest := map[string]*rules.Lead{}
-	for first := 0; first < c.grid.Steps(); first += steps {
+	for first := 0; first+steps/2 < c.grid.Steps(); first += steps {
 		minute, usual, all := c.grid.Between(first, min(first+steps, c.grid.Steps())), make([]viewing, len(stream)), viewing{}
 		for i := range stream {
 			usual[i] = middleOf(between(stream[i].Cells, c.first+int64(first), c.first+int64(first+steps)))
@@ -35,7 +35,10 @@ func (c *Crowd) scatterings() (leads []*rules.Lead) {
 		for i, here := range usual {
 			othersHitMs, othersMs := all.hitMs-here.hitMs, all.watchedMs-here.watchedMs
 			many := 2*here.hitMs >= 3*c.grid.Step && 100*here.hitMs >= scatteredPercent*here.watchedMs
-			if !many || float64(here.hitMs)*float64(othersMs) < standsOut*float64(othersHitMs)*float64(here.watchedMs) {
+			// So many at once are a lead of the search's own.
+			surges := 100*here.hitMs >= episode.SpikePercent*here.watchedMs
+			likeOthers := float64(here.hitMs)*float64(othersMs) < standsOut*float64(othersHitMs)*float64(here.watchedMs)
+			if !many || surges || likeOthers {
 				continue
 			}
 			relay, span := stream[i].Relay, minute
