@@ -74,5 +74,6 @@ With nobody woken, the verdicts that say "no episode" in a fault's first 14 s fe
 ## What is left
 
 Gathering still adds the wrong blames of the last column, and rarely a false incident. Most blame a relay or a sender for a fault of a provider or a country.
-With the rules at `9e118b51`, seeds 401 to 414 have 11 wrong blames in three fleets, a false incident and one false "no episode". `TestAProviderThatFillsARelayConvictsNoRelayWhileOthersGather` and `TestASenderIsNotCalledHealthyWhileTheirRelayFailsAViewerAndOthersGather` show one of each, and are expected to fail.
+With the rules at `9e118b51`, seeds 401 to 414 have 11 wrong blames in three fleets, a false incident and one false "no episode". `TestAProviderThatFillsARelayConvictsNoRelayWhileOthersGather` shows one of the blames.
+The false "no episode" is mended. The sender's episode was found, left in doubt for the gatherers, and then dropped, since that doubt did not count as one about the sender's relay. The test is `TestASenderIsNotCalledHealthyWhileTheirRelayFailsAViewerAndOthersGather`.
 Before the last changes, with a third of the sessions stopped, 7 of 15,080 verdicts called a sender's fault no episode, and 2 of 389 incidents blamed a sender for a drained relay. That was not run again. A sender whose whole audience is over 11.5 s behind can still be called healthy on their own reports alone.

@@ -3,13 +3,16 @@
 A verdict is a function of the reports. If two worlds give the same ones, they get the same verdict. The common world of each pair
 must get its answer, so `inconclusive` is not open, and no rule can be right in the rare one.
 
-`TestRareFaultsHaveTheReportsOfCommonOnes` plays both worlds in the simulator, finds every report equal, and checks the common one's verdict.
+`TestRareFaultsHaveTheReportsOfCommonOnes` plays both worlds in the simulator, finds every report equal, and checks that both get the common one's verdict.
+A test that asked for the rare world's answer was once kept as a known bug. No rule could ever have passed it, so it went.
 
 | rare world | common world | why that must be answered |
 | --- | --- | --- |
 | The relay of a sender who is alone on it is overloaded | The sender's uplink is capped | the brief's scene |
 | A relay drops one client's packets | That viewer's downlink does | the brief's scene |
 | A relay drops those of four clients in thirty | Their office's link does | the contract names the viewer, also when neighbours share the link |
+| A relay lets its only newcomer not connect | That person's firewall does not | a blocked port is the commonest cause of no connection |
+| All of one relay's people have bad lines, and nobody elsewhere | The relay fails them in turn | [a chronic relay](chronic-relay.md) must be found |
 | An office is all of a relay's viewers | The relay loses packets | the brief's scene |
 | A viewer's link fails just as the relay fails all its others | The relay fails them all | the brief's scene |
 | An uplink is out just as its relay stops sending, and no other room has a sender there | The relay stops | the brief's scene |

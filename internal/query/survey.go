@@ -4,9 +4,13 @@ import (
 	"cmp"
 	"context"
 
+	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/internal/lib/apierr"
 )
 
 // Survey reads each relay's own rooms, and then the other relays' totals for those that are chronic.
@@ -82,7 +86,40 @@ func (q *inquest) chronicParts(ctx context.Context, c incident.Case, mayWait boo
 	if control != relayvote.Confined {
 		return nil, nil
 	}
+	jury, err := q.turnovers(ctx, c.Relay, votes, chronic.Seconds)
+	if err != nil || !incident.BorneOut(chronic, jury) {
+		return nil, err
+	}
 	return incident.Parts{incident.ChronicPart(c, votes.table, chronic)}, nil
+}
+
+// chronicJury rooms are asked who was hit. Their ids are hashes, so the first few are a fair sample.
+const chronicJury = 8
+
+// turnovers returns how the viewers on a relay fared in some of its rooms. An export has only their counts, and so none.
+func (q *inquest) turnovers(ctx context.Context, relay string, votes *relayVotes, during relayvote.Seconds) (jury []episode.Turnover, _ error) {
+	for _, room := range votes.table.Rooms {
+		id, named := votes.Names[room.Room]
+		if !named || len(room.Within(during).Counts) < relayvote.PeriodSeconds || len(jury) == chronicJury {
+			continue
+		}
+		h, err := q.hearSlice(ctx, id, during.Span())
+		if apierr.Is(err, apierr.UnknownRoom) {
+			continue
+		}
+		if err != nil {
+			return nil, q.forgive(err)
+		}
+		probe := episode.TurnoverProbe(relay, h.span, episode.Reads(h.span))
+		answer, err := h.ask(ctx, &scan.Question{Windows: &window.Query{Probes: []window.Probe{probe}}})
+		if err != nil {
+			return nil, q.forgive(err)
+		}
+		if q.restOn(h); answer.Windows != nil {
+			jury = append(jury, episode.TurnoverOn(relay, answer.Windows.Probes[0].Spelled()))
+		}
+	}
+	return jury, nil
 }
 
 // chronicOver looks for a chronic stretch that takes in a slice, and ends up to so many ms after it.

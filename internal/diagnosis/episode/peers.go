@@ -141,7 +141,7 @@ func answersOf(a *account.Account, span clock.Span, counts func(*account.Placed)
 			continue
 		}
 		var answered int64
-		if r.Responses.Int() > 0 || !r.Responses.Known() && before.RTT.Known() && r.RTT != before.RTT || heardWithoutMedia(r) {
+		if wasAnswered(before, r) {
 			answered = 1
 		}
 		if r.Relay != before.Relay || r.Connection > report.Connected && !staysDown(a.Reports[i:]) {
@@ -163,6 +163,14 @@ func answersOf(a *account.Account, span clock.Span, counts func(*account.Placed)
 	return found
 }
 
+// wasAnswered reports whether the relay answered a check in a report. Without a count of responses, a new round trip shows that.
+func wasAnswered(before, r *account.Placed) bool {
+	if r.Responses.Known() {
+		return r.Responses.Int() > 0
+	}
+	return before.RTT.Known() && r.RTT.Known() && r.RTT != before.RTT || heardWithoutMedia(r)
+}
+
 // staysDown reports whether a connection is still not up well after the first of some reports. An answer then led to nothing, as when
 // the encryption handshake fails. One that is followed by a connection only marks the end of an outage.
 func staysDown(reports []account.Placed) bool {
@@ -178,8 +186,8 @@ func staysDown(reports []account.Placed) bool {
 // AnsweredInVain reports whether a relay answered several of a session's checks in a span, and its connection stayed down all the same.
 func AnsweredInVain(a *account.Account, span clock.Span) bool {
 	answers := 0
-	for i := range a.Reports {
-		if r := &a.Reports[i]; span.Contains(r.At.End) && r.Responses.Int() > 0 && staysDown(a.Reports[i:]) {
+	for i := 1; i < len(a.Reports); i++ {
+		if r := &a.Reports[i]; span.Contains(r.At.End) && wasAnswered(&a.Reports[i-1], r) && staysDown(a.Reports[i:]) {
 			answers++
 		}
 	}

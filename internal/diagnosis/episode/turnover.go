@@ -7,20 +7,49 @@ import (
 	"example.com/freezeframe/internal/lane/window"
 )
 
-// Throughout returns a group whose probe asks who had any trouble with the same streams, at any time in a span of up to ProbeMs.
-// The span is moved back as far as it must be to lie in what may be read.
+// Throughout returns a group whose probe asks who had any trouble with the same streams, at any time in a span.
 func (q *Search) Throughout(g *Group, span clock.Span) *Group {
-	limits := q.Reads.Widen(-window.Blur, -window.Reach)
-	beyond := max(0, span.To-limits.To)
-	span = span.Widen(beyond, -beyond).Intersect(limits)
-	p := window.Probe{
-		Ruler: window.NewRuler(span, 0, 0, limits), Until: g.Probe.Until, Need: 1,
-		Streams: slices.Clone(g.Probe.Streams), Near: g.Probe.Near, Skip: g.Probe.Skip, Named: g.Probe.Named,
-	}
-	p.Core = p.Ruler.Ticks(span)
+	p := TurnoverProbe(g.Probe.Near, span, q.Reads)
+	p.Streams, p.Skip, p.Named = slices.Clone(g.Probe.Streams), g.Probe.Skip, g.Probe.Named
 	for i := range p.Streams {
 		s := &p.Streams[i]
 		s.Idle = q.idleTicks(s.Stream, &p, s.Lost)
 	}
 	return &Group{Episodes: g.Episodes, Probe: p}
+}
+
+// Turnover is how a room's viewers on one relay fared in a long probe.
+type Turnover struct {
+	// Hit had trouble at some time, and Spared had none.
+	Hit, Spared int
+	// AtOnce says that most of those who were hit were so at one time, as by one fault of their sender's.
+	AtOnce bool
+}
+
+// TurnoverOn counts the viewers on a probe's relay, by the sender whom most of them took in.
+func TurnoverOn(relay string, answer *window.ProbeAnswer) (most Turnover) {
+	bySender := map[string]Turnover{}
+	for _, o := range answer.Outcomes {
+		if o.Relay != relay {
+			continue
+		}
+		t, fates := bySender[o.From], &o.Classes
+		t.Hit += fates[window.Partly] + fates[window.Later] + fates[window.Already] + fates[window.Together]
+		t.Spared += fates[window.Clean] + fates[window.Grazed]
+		if bySender[o.From] = t; t.Hit+t.Spared > most.Hit+most.Spared {
+			most = t
+		}
+	}
+	most.AtOnce = 2*int(slices.Max(answer.Near[:])) > most.Hit
+	return most
+}
+
+// TurnoverProbe asks who on a relay had any trouble in a span. That is moved back as far as it must be to lie in what may be read.
+func TurnoverProbe(relay string, span, reads clock.Span) window.Probe {
+	limits := reads.Widen(-window.Blur, -window.Reach)
+	beyond := max(0, span.To-limits.To)
+	span = span.Widen(beyond, -beyond).Intersect(limits)
+	p := window.Probe{Ruler: window.NewRuler(span, 0, 0, limits), Until: reads.To, Need: 1, Near: relay}
+	p.Core = p.Ruler.Ticks(span)
+	return p
 }

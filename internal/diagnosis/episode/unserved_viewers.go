@@ -20,6 +20,8 @@ type Unserved struct {
 	Disconnected bool
 	// NeverConnected says that it had not been up before either.
 	NeverConnected bool
+	// AnsweredInVain says that the relay answered its checks all the same.
+	AnsweredInVain bool
 	// MaybeUntried says that the client does not tell such a connection from one that waits for its answer.
 	MaybeUntried bool
 	// Unattached says that the app had given up its connection, and had no other in use. Missed says that there were streams to get, as it got them again or their senders went on.
@@ -47,6 +49,7 @@ func (q *Search) FindUnserved() (*Unserved, error) {
 			u.Span = u.Span.Intersect(q.Span)
 			if u.Span.Length() > connectMs && (found == nil || u.Span.Length() > found.Span.Length()) && !q.watchesElsewhere(&q.Accounts[i], u.Span) {
 				u.NeverConnected = u.Disconnected && NeverConnected(&q.Accounts[i], u.Span)
+				u.AnsweredInVain = u.Disconnected && AnsweredInVain(&q.Accounts[i], u.Span)
 				found = &u
 			}
 		}

@@ -1,7 +1,9 @@
 package incident
 
 import (
+	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
+	"example.com/freezeframe/internal/diagnosis/stat"
 )
 
 // A relay that fails its people one at a time shows only over three slices, which are the periods of a relayvote.Chronic.
@@ -12,7 +14,32 @@ const ChronicMs = (relayvote.ChronicSeconds - relayvote.PeriodSeconds) * 1000
 
 // Restless reports whether a relay's slice could be part of a chronic fault.
 func Restless(c Case, votes *relayvote.Table) bool {
-	return len(votes.Rooms) >= relayvote.LeastChronicRooms && relayvote.BoutsOf(votes.Rooms).Restless(relayvote.SecondsOver(c.Span()))
+	return mayBeChronic(votes) && relayvote.BoutsOf(votes.Rooms).Restless(relayvote.SecondsOver(c.Span()))
+}
+
+// leastInTurn people in one or two rooms can show that a relay fails them in turn.
+const leastInTurn = 10
+
+func mayBeChronic(votes *relayvote.Table) bool {
+	rooms, people := relayvote.Present(votes.Rooms, votes.Seconds)
+	return rooms >= relayvote.LeastChronicRooms || people >= leastInTurn
+}
+
+// BorneOut reports whether some rooms' own reports show that a chronic stretch's bouts fell on everybody, and not always on the same few.
+// It then corrects the count of those who were hit.
+func BorneOut(c *relayvote.Chronic, jury []episode.Turnover) bool {
+	const leastPercent, mostPercent, nearlyPercent = 55, 66, 80
+	var hit, all int
+	atOnce := false
+	for _, t := range jury {
+		hit, all, atOnce = hit+t.Hit, all+t.Hit+t.Spared, atOnce || t.AtOnce
+	}
+	percent := stat.Percent(hit, all)
+	if c.RoomsHit < relayvote.LeastChronicRooms && (all < leastInTurn || percent < mostPercent || atOnce) {
+		return false
+	}
+	c.Affected = c.Compared * hit / max(1, all)
+	return hit >= LeastHit && percent >= leastPercent && 100*percent >= nearlyPercent*c.DuePercent()
 }
 
 // ChronicOver returns the earliest chronic stretch of some seconds that takes in a relay's slice, or nil.
@@ -23,7 +50,7 @@ func ChronicOver(c Case, votes *relayvote.Table, within relayvote.Seconds) *rela
 		if stretch.Next > within.Next {
 			break
 		}
-		if found := bouts.Chronic(stretch); found != nil && found.RoomsHit >= relayvote.LeastChronicRooms {
+		if found := bouts.Chronic(stretch); found != nil && !found.Uneven {
 			return found
 		}
 	}

@@ -9,7 +9,7 @@ import (
 // A relay that nobody can connect to has rooms that are dark from their first report on. So has one whose rooms are muted,
 // and the votes do not tell the two apart. They only nominate rooms, whose own reports then say whether anybody connected.
 
-// leastUnserved people, in leastUnservedRooms and a third of a relay's, are more than firewalls keep out by chance.
+// leastUnserved people, in leastUnservedRooms and two thirds of a relay's, are more than firewalls keep out.
 const leastUnserved, leastUnservedRooms = 7, 3
 
 // Unserved returns the stretch of a relay's slice in which many of its rooms had never been served, or nil.
@@ -26,7 +26,7 @@ func Unserved(c Case, votes *relayvote.Table) *Partial {
 	for second := slice.First; second < slice.Next; second++ {
 		one := relayvote.Seconds{First: second, Next: second + 1}
 		rooms, people := relayvote.Present(never, one)
-		if all, _ := relayvote.Present(votes.Rooms, one); rooms >= leastUnservedRooms && people >= leastUnserved && 3*rooms >= all {
+		if all, _ := relayvote.Present(votes.Rooms, one); rooms >= leastUnservedRooms && people >= leastUnserved && 3*rooms >= 2*all {
 			during = relayvote.Seconds{First: min(during.First, second), Next: one.Next}
 		}
 	}

@@ -28,7 +28,7 @@ const (
 	LeastChronicRooms = 3
 	// A provider that has most of one relay's people may have only a seventh of that share on the others. So the relay is
 	// to blame only if it has convictRatio times their trouble, and it is in doubt from doubtRatio on.
-	convictRatio, doubtRatio = 10, 3
+	convictRatio, doubtRatio = 9, 3
 	// The other relays are a control if they would have had leastControlBouts at this one's rate.
 	leastControlBouts = 12
 )
@@ -92,8 +92,16 @@ type Chronic struct {
 	LongBout int64
 	// Permille is the share of the time for which people were in trouble, in the median room.
 	Permille int64
+	// Uneven says that some rooms had far more of it than others, as when only some people have it.
+	Uneven bool
 	// Control is what the other relays show of the same stretch. It is set by whoever has read them.
 	Control Control
+}
+
+// DuePercent is about what share of the people have a bout in the stretch, if the bouts fall on them all at random.
+func (c *Chronic) DuePercent() int {
+	// For x bouts a person that is 1 - exp(-x), which this is within a tenth of.
+	return min(100, 100*4*c.Bouts/max(1, 4*c.Compared+3*c.Bouts))
 }
 
 // ChronicAround returns the worst chronic stretch that holds a second, or nil. Each room has counts for all the seconds that were read.
@@ -135,7 +143,42 @@ func (b *Bouts) Chronic(stretch Seconds) *Chronic {
 	if stat.Percent(c.RoomsHit, c.Rooms) < convictPercent || c.Permille < chronicPermille {
 		return nil
 	}
+	c.Uneven = b.burdensIn(stretch).uneven(int64(c.Bouts))
 	return &c
+}
+
+// burden is one room's part of a relay's trouble, in people's seconds.
+type burden struct{ all, troubled int64 }
+
+type burdens []burden
+
+func (b *Bouts) burdensIn(seconds Seconds) (rooms burdens) {
+	for _, room := range b.rooms {
+		var s burden
+		for _, c := range room.Within(seconds).Counts {
+			s.all, s.troubled = s.all+int64(c.Total()), s.troubled+int64(troubledApart(c))
+		}
+		if s.all > 0 {
+			rooms = append(rooms, s)
+		}
+	}
+	return rooms
+}
+
+// uneven reports whether the rooms' trouble strays far more from their due than so many bouts do that fall on everybody at random.
+// That is a chi-squared test, whose sum is about one for each room but one.
+func (rooms burdens) uneven(bouts int64) bool {
+	const chancePercent, marginPercent = 180, 300
+	var all, troubled, strayPercent int64
+	for _, s := range rooms {
+		all, troubled = all+s.all, troubled+s.troubled
+	}
+	for _, s := range rooms {
+		// Both are in hundredths of a bout.
+		due, had := 100*bouts*s.all/all, 100*bouts*s.troubled/max(1, troubled)
+		strayPercent += (had - due) * (had - due) / max(100, due)
+	}
+	return strayPercent > chancePercent*int64(len(rooms)-1)+marginPercent
 }
 
 // Restless reports whether bouts began in a third of the rooms in some seconds.
@@ -189,14 +232,22 @@ func (c *Chronic) CompareRates(relay string, tallies []Tally) Control {
 			AddCounts(others, total.Counts)
 		}
 	}
-	here, there := rateOf(own), rateOf(others)
+	// One fault that passes must not count for much: here only the median period does, and elsewhere no second for over twice that.
+	var periods []int64
+	for period := range slices.Chunk(own, (len(own)+2)/3) {
+		periods = append(periods, rateOf(period, million).singled)
+	}
+	here := rate{rateOf(own, million).rooms, stat.Median(periods)}
+	there := rateOf(others, 2*here.singled)
 	// In a large room one bout's start hides another's end, so their number also follows from the time that they took.
 	troubledSeconds := int64(c.Compared*c.Seconds.Len()) * c.Permille / 1000
-	bouts := max(int64(c.Bouts), 2*troubledSeconds/LongestBoutSeconds)
-	switch {
-	case bouts*there.rooms < leastControlBouts*here.rooms, here.singled == 0:
+	due := max(int64(c.Bouts), 2*troubledSeconds/LongestBoutSeconds) * there.rooms / max(1, here.rooms)
+	if due < leastControlBouts || here.singled == 0 {
 		return Uncontrolled
-	case here.singled >= convictRatio*there.singled:
+	}
+	// The fewer bouts were due elsewhere, the likelier it is that one is missing by chance.
+	switch oneBout := here.singled / due; {
+	case here.singled >= convictRatio*(there.singled+oneBout):
 		return Confined
 	case here.singled >= doubtRatio*there.singled:
 		return Echoed
@@ -204,21 +255,18 @@ func (c *Chronic) CompareRates(relay string, tallies []Tally) Control {
 	return Widespread
 }
 
-// rate is how a total fared in a stretch: its rooms in shareUnits, and the millionths of them that were hit beside spared neighbours.
+const million = 1_000_000
+
+// rate is how a total fared in an average second: its rooms in shareUnits, and the millionths of them that were hit beside spared neighbours.
 type rate struct{ rooms, singled int64 }
 
-// rateOf takes the median period's, so that one fault which passes does not count.
-func rateOf(total []Counts) (r rate) {
-	var shares []int64
-	for period := range slices.Chunk(total, (len(total)+2)/3) {
-		var sum Counts
-		for _, c := range period {
-			sum.Add(c)
-		}
-		if all := int64(sum.Total()); all > 0 {
-			r.rooms, shares = max(r.rooms, all/int64(len(period))), append(shares, 1_000_000*int64(sum[besideSpared])/all)
+// rateOf counts no second's share for more than some millionths.
+func rateOf(total []Counts, most int64) (r rate) {
+	var seconds int64
+	for _, c := range total {
+		if all := int64(c.Total()); all > 0 {
+			r.rooms, r.singled, seconds = r.rooms+all, r.singled+min(most, million*int64(c[besideSpared])/all), seconds+1
 		}
 	}
-	r.singled = stat.Median(shares)
-	return r
+	return rate{r.rooms / max(1, seconds), r.singled / max(1, seconds)}
 }

@@ -1,6 +1,10 @@
 package relayvote
 
-import "example.com/freezeframe/internal/diagnosis/stat"
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/stat"
+)
 
 // A relay that lets no new connection in goes on serving those whom it has. They say nothing of a newcomer's failure to connect,
 // and only other newcomers do. Counts name nobody, but a room grows by each: among the fine if they got in, and among the troubled if not.
@@ -16,6 +20,8 @@ const (
 type Newcomers struct {
 	// Admitted got their streams. Refused got none and went on trying, in RefusedRooms.
 	Admitted, Refused, RefusedRooms int
+	// Served is all who were getting their streams, whenever they came.
+	Served int
 }
 
 // newcomersAround counts them for somebody who tried to connect in some seconds.
@@ -27,12 +33,31 @@ func newcomersAround(rooms []Tally, tried Seconds) (n Newcomers) {
 			before = headcount{} // nobody there has been served, however long ago they came
 		}
 		grown := after.fine + after.troubled - before.fine - before.troubled
-		n.Admitted += max(0, min(grown, after.fine-before.fine))
+		n.Served += after.fine
+		n.Admitted += max(0, min(grown, after.fine-before.fine), admittedIn(room.Within(Seconds{First: tried.First, Next: until}).Counts))
 		if refused := min(grown, after.troubled-before.troubled); refused > 0 {
 			n.Refused, n.RefusedRooms = n.Refused+refused, n.RefusedRooms+1
 		}
 	}
 	return n
+}
+
+// admittedIn counts those who joined a room and were fine, one by one, as in a busy room those who leave hide them from its size.
+func admittedIn(counts []Counts) (admitted int) {
+	// A count must hold for three seconds, and so must the one before it. A report that is dated a second off then adds nobody.
+	const holds = 3
+	least := func(counts []Counts, of func(Counts) int) int {
+		return of(slices.MinFunc(counts, func(a, b Counts) int { return of(a) - of(b) }))
+	}
+	most := func(counts []Counts, of func(Counts) int) int {
+		return of(slices.MaxFunc(counts, func(a, b Counts) int { return of(a) - of(b) }))
+	}
+	fine := func(c Counts) int { return int(c[Fine]) }
+	for i := holds; i+holds <= len(counts); i++ {
+		before, after := counts[i-holds:i], counts[i:i+holds]
+		admitted += max(0, min(least(after, fine)-most(before, fine), least(after, Counts.Total)-most(before, Counts.Total)))
+	}
+	return admitted
 }
 
 type headcount struct{ fine, troubled int }

@@ -143,6 +143,9 @@ func strangersLossCoincides(f *facts) bool {
 	if blackout(f) {
 		alike = rooms.DarkCoincide
 	}
+	if 2*alike < rooms.WithBouts {
+		return false // where many rooms have trouble now and then, some of it fits by chance
+	}
 	// A provider that has few people anywhere leaves the same, and then on the other relays too.
 	return votes{alike, rooms.Rooms - alike}.atLeast(alikePercent) && !f.askedControl(f.Link.Relay).OthersHit()
 }

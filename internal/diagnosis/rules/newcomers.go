@@ -21,7 +21,7 @@ func senderAnsweredInVain(f *facts) bool {
 }
 
 // shutOutPercent of a relay's newcomers are all of them, give or take those who came just before or after its fault.
-const shutOutPercent = 80
+const shutOutPercent = 90
 
 // judgeNewcomers returns what a relay's newcomers make of one who could not connect to it: the relay's blame, a doubt,
 // or the zero result if they leave the person's own network to blame. The person is among them.
@@ -31,8 +31,10 @@ func (q *evaluation) judgeNewcomers(attempt relayvote.Question, n relayvote.Newc
 		return result{}, nil
 	}
 	doubt := result{Blame: verdict.Blame{Side: verdict.Inconclusive}, branch: "few-newcomers-refused", rule: ruleFewRefused, suspects: []verdict.Blame{relay, network}}
-	// One firewall can stand before all of a room, but not before strangers in several.
-	if n.RefusedRooms < episode.Several || refused.hit < crowd {
+	// One company's firewall can stand before all of a room, and before some people in several. It does not keep out most of a relay's.
+	several := n.RefusedRooms >= episode.Several && n.Refused >= crowd
+	beyondOneCompany := n.Refused >= beyondProvider && n.RefusedRooms >= crowd || votes{n.Refused, n.Served}.atLeast(wholePercent)
+	if !several || !beyondOneCompany {
 		return doubt, nil
 	}
 	controls, err := q.further.everyRelay.Compare(attempt)
@@ -77,6 +79,11 @@ var (
 		name:     ruleAnswered.name,
 		sentence: "Inconclusive: either {suspects}, because the relay answered {sender}'s checks, and their connection to it stayed down all the same.",
 		missing:  "the relay's own record of why that connection did not come up",
+	}
+	ruleOwnHandshake = rule{
+		name:     ruleHandshake.name,
+		sentence: "Inconclusive: either relay {here} or {viewer}'s network, because the relay answered their checks, and their connection to it stayed down all the same.",
+		missing:  ruleHandshake.missing,
 	}
 	ruleFewRefused = rule{
 		name:     ruleDisconnected.name,

@@ -168,6 +168,9 @@ func (q *evaluation) blameUnserved(v *verdict.Verdict, u *episode.Unserved, netw
 	switch {
 	case u.Awaited != nil:
 		return blameAwaited(v, u)
+	case u.AnsweredInVain:
+		v.Suspects = []verdict.Blame{relayBlame(u.Relay), network}
+		return ruleOwnHandshake, counselInconclusive
 	case u.MaybeUntried && u.RelayServed:
 		v.Suspects = []verdict.Blame{network, {Side: network.Side, Cause: verdict.Device, Culprit: q.Person}}
 		return ruleUntried, counselInconclusive

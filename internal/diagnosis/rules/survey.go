@@ -7,7 +7,6 @@ import (
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/diagnosis/stat"
 	"example.com/freezeframe/internal/diagnosis/verdict"
-	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/window"
 )
 
@@ -20,6 +19,8 @@ const (
 	tellingWitnesses = 10
 	// A chronic fault reaches inTurnPercent of the people in under a minute. An office is seldom as many, and almost never crowdPercent.
 	inTurnPercent = 40
+	// Neighbours who were due tellingBouts between them are seldom spared by luck.
+	tellingBouts = 4
 	// Whoever is in trouble for ownShare times as long as the relay's people are, and for ownTroublePercent of the time, has a bad line too.
 	ownShare, ownTroublePercent = 3, 30
 	// An episode is one of a relay's bouts if it is up to boutTailMs longer than their longer ones. Up to twice as long, it may be two in a row.
@@ -124,27 +125,28 @@ func (f *facts) fitsBouts(c *relayvote.Chronic, bouts int64) bool {
 type chronicFinding struct {
 	*finding
 	*relayvote.Chronic
-	// throughout has how the room's other viewers fared in the middle of the stretch, if they are enough to tell.
+	// throughout has how the room's other viewers fared in the stretch.
 	throughout *episode.Group
 }
 
 // heedChronic blames the relay if its trouble is spread over many rooms or many people, and the other relays are far better.
-// Votes name nobody, so a few bad links in a large room leave the same. That room's own witnesses are therefore asked too.
+// Votes name nobody, so a few bad links in each room leave much the same. The room's own witnesses are therefore asked too.
 func (q *evaluation) heedChronic(findings []chronicFinding) error {
 	var probes []*episode.Group
 	for i := range findings {
 		f := &findings[i]
-		if peers := f.facts.peers(); peers.hit+peers.spared >= tellingWitnesses {
-			middle := f.Seconds.Span().From + f.Seconds.Span().Length()/2
-			f.throughout = q.Throughout(f.group, clock.Span{From: middle - episode.ProbeMs/2, To: middle + episode.ProbeMs/2})
-			probes = append(probes, f.throughout)
-		}
+		f.throughout = q.Throughout(f.group, f.Seconds.Span())
+		probes = append(probes, f.throughout)
 	}
 	if err := q.Compare(probes, nil, nil); err != nil {
 		return err
 	}
 	for _, f := range findings {
-		if hit := f.hitInTurn(); hit != no {
+		if f.Control == relayvote.Uncontrolled && f.Compared < tellingWitnesses {
+			continue // so few may all have bad lines, and nobody shows what is usual
+		}
+		// A doubt about both the people and the other relays leaves too little to set against the viewer's own marks.
+		if hit := f.hitInTurn(); hit == yes || hit == unknown && f.Control == relayvote.Confined {
 			f.result = f.judge(hit)
 		}
 	}
@@ -172,40 +174,48 @@ func (f *chronicFinding) judge(hitInTurn truth) result {
 
 // faredFarWorse reports whether the viewer was in trouble for far more of the stretch than the relay's people were.
 func (f *chronicFinding) faredFarWorse() bool {
+	_, percent := f.ownTrouble()
+	return percent >= ownTroublePercent && 10*percent >= ownShare*f.Permille
+}
+
+// ownTrouble returns how many episodes the viewer had in what the ticket spans of the stretch, and for what share of that time.
+func (f *chronicFinding) ownTrouble() (bouts int, percent int64) {
 	t := f.facts
 	read := f.Seconds.Span().Intersect(t.search.Span)
 	var troubledMs int64
 	for _, e := range t.search.Episodes {
-		if e.Viewer == t.Viewer && e.From == t.From {
-			troubledMs += e.Span.Intersect(read).Length()
+		if e.Viewer == t.Viewer && e.From == t.From && e.Span.Overlaps(read) {
+			bouts, troubledMs = bouts+1, troubledMs+e.Span.Intersect(read).Length()
 		}
 	}
-	percent := stat.Percent(troubledMs, max(read.Length(), episode.ProbeMs))
-	return percent >= ownTroublePercent && 10*percent >= ownShare*f.Permille
+	return bouts, stat.Percent(troubledMs, max(read.Length(), episode.ProbeMs))
 }
 
-// hitInTurn is whether most of the room's viewers on the relay lost the sender at some time or, if they are few, whether several rooms had bouts.
+// hitInTurn is whether the trouble is everybody's on the relay, and not always the same few people's.
 func (f *chronicFinding) hitInTurn() truth {
-	if f.throughout == nil {
-		return given(true, f.RoomsHit >= relayvote.LeastChronicRooms)
-	}
-	var all votes
-	for _, o := range f.throughout.Answer.Outcomes {
-		if o.From == f.facts.From && o.Relay == f.facts.Link.Relay {
-			all = all.plus(votes{hitIn(&o) + o.Classes[window.Partly], o.Classes[window.Clean] + o.Classes[window.Grazed]})
+	turnover := episode.TurnoverOn(f.facts.Link.Relay, f.throughout.Answer)
+	peers := votes{turnover.Hit, turnover.Spared}
+	witnesses := peers.hit + peers.spared
+	if f.RoomsHit < relayvote.LeastChronicRooms {
+		switch {
+		case witnesses < tellingWitnesses, !peers.atLeast(inTurnPercent), turnover.AtOnce:
+			return no
+		default:
+			return given(peers.atLeast(crowdPercent), true)
 		}
 	}
-	// One fault of the sender's reaches them all too, but at once.
-	atOnce := 2*int(slices.Max(f.throughout.Answer.Near[:])) > all.hit
+	// The neighbours are due as many bouts each as the relay's people have on average, or as the viewer had.
+	ownBouts, _ := f.ownTrouble()
+	dueBouts := max(witnesses*f.Bouts/max(1, f.Compared), witnesses*ownBouts)
+	hitPercent := stat.Percent(peers.hit, witnesses)
+	fewHit := 2*hitPercent <= f.DuePercent()
 	switch {
-	case !all.atLeast(inTurnPercent):
-		return no
-	case f.RoomsHit >= relayvote.LeastChronicRooms:
-		return yes
-	case atOnce:
+	case witnesses == 0:
+		return given(!f.Uneven, true)
+	case peers.hit == 0 && dueBouts >= tellingBouts, fewHit && (dueBouts >= 2*tellingBouts || f.Uneven):
 		return no
 	}
-	return given(all.atLeast(crowdPercent), true)
+	return given(!f.Uneven && 100*hitPercent >= crowdPercent*f.DuePercent(), true)
 }
 
 var (
@@ -220,7 +230,7 @@ var (
 	}
 	ruleChronicForSome = rule{
 		name:     rulePartOfRelay.name,
-		sentence: "Inconclusive: either {suspects}, because about half of the viewers on {here} lost audio or video again and again, and they may share a network.",
+		sentence: "Inconclusive: either {suspects}, because many of the viewers on {here} lost audio or video again and again, but not all alike, so they may share a network.",
 		missing:  rulePartOfRelay.missing,
 	}
 	ruleWorseThanBouts = rule{

@@ -21,8 +21,7 @@ func TestARelayThatFailsItsPeopleInTurnIsBlamed(t *testing.T) {
 	}{
 		{"relay-chronic", 1, "again and again"},
 		{"relay-chronic", 3, "again and again"},
-		{"relay-chronic-in-one-room", 1, ""},
-		{"newcomers-refused", 2, ""},
+		{"relay-chronic-in-one-room", 1, "again and again"},
 		{"relay-unreachable", 1, "Relay"},
 	} {
 		t.Run(fmt.Sprint(c.kind, "-", c.seed), func(t *testing.T) {
@@ -51,9 +50,27 @@ func TestARelayThatFailsItsPeopleInTurnIsBlamed(t *testing.T) {
 	}
 }
 
+// They are few enough to be one company behind its firewall, so the verdict names both.
+func TestNewcomersWhoAreAllRefusedSuspectTheirRelay(t *testing.T) {
+	t.Parallel()
+	refused := 0
+	for _, a := range holdTrial(t, kindsOf(t, "newcomers-refused")[0], 2).answers {
+		if a.truth.Side != string(verdict.Relay) {
+			continue
+		}
+		refused++
+		if !slices.ContainsFunc(append(a.Suspects, a.Blame), func(b verdict.Blame) bool { return b.Culprit == a.truth.Culprit }) {
+			t.Error(&a)
+		}
+	}
+	if refused == 0 {
+		t.Error("nobody who was refused asks")
+	}
+}
+
 func TestLinesThatFailInTurnConvictNoRelay(t *testing.T) {
 	t.Parallel()
-	for _, kind := range []string{"lines-chronic", "provider-chronic-fills-relay", "office-chronic", "newcomers-behind-firewalls"} {
+	for _, kind := range []string{"lines-chronic", "provider-chronic-fills-relay", "office-chronic", "one-bad-line-in-each-room", "newcomers-behind-firewalls"} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 

@@ -13,6 +13,7 @@ var inTurnKinds = []Kind{
 	fleetKind("relay-chronic", meetingShape, (*fleet).chronicRelay).in(inTurnGroup),
 	fleetKind("lines-chronic", meetingShape, func(f *fleet, _ string) { f.chronicLines("") }).in(inTurnGroup),
 	fleetKind("provider-chronic-fills-relay", meetingShape, (*fleet).chronicLines).in(inTurnGroup),
+	fleetKind("one-bad-line-in-each-room", meetingShape, (*fleet).oneBadLineEach).in(inTurnGroup),
 	{Name: "relay-chronic-in-one-room", Group: "in-turn", Shapes: []Shape{Hundreds}, play: func(s *script) {
 		s.asFleet().chronicRelay(s.relays[0])
 	}},
@@ -93,6 +94,17 @@ func (f *fleet) chronicLines(filled string) {
 				b.unprovable = p.Relay == filled
 				s.strikeInBouts(p, world.Downlink, b)
 			}
+		}
+	}
+}
+
+// oneBadLineEach gives one viewer in each of a relay's larger rooms a line that fails very often. The votes are those of a chronic relay.
+func (f *fleet) oneBadLineEach(relay string) {
+	b := f.anyBouts()
+	b.every = f.Between(6000, 12_000)
+	for _, s := range f.on(relay) {
+		if here := s.on(relay); len(here) > 3 {
+			s.strikeInBouts(s.subject(dice.Pick(s.Dice, here...)), world.Downlink, b)
 		}
 	}
 }

@@ -1,0 +1,59 @@
+# A relay that fails its people one at a time
+
+## The problem
+
+Votes compare single seconds. In the case `model-relay-chronic`, each viewer of one relay loses packets for a few seconds, twice a minute, at moments of their own.
+In any one second nearly nine in ten are fine, so each was told that it was their own downlink, and there was no incident.
+
+The simulator now has this as `relay-chronic` and `relay-chronic-in-one-room`. It also has four faults of people's own lines that look much like it:
+`lines-chronic`, `provider-chronic-fills-relay`, `office-chronic` and `one-bad-line-in-each-room`.
+
+## The design
+
+A **bout** is one person's trouble of up to 15 s while a neighbour was fine. A stretch of 90 s convicts a relay if all of these hold.
+
+| test | what it rules out | read from |
+| --- | --- | --- |
+| Bouts began in a third of its rooms in each 30 s, and in two thirds in all | one fault that passes | the relay's votes |
+| The median room's people were in trouble for 2.5% of the time | a crowd's private trouble, which is about half of that | the same |
+| The rooms had even shares of it, by a chi-squared test | a provider that has some of the people | the same |
+| It had nine times the trouble of the other relays, and one bout to spare | a provider that is on them all | the totals |
+| The viewer's neighbours were hit about as often as such bouts would hit them | the same few bad lines | one probe of 90 s |
+| The episode is no longer than the bouts, and the viewer fared no worse than the rest | a fault of their own on top | their own reports |
+
+From three times the other relays' trouble on, or with one other test in doubt, the verdict names both suspects. Nothing new is stored.
+
+**The usual ticket pays nothing.** The survey is asked only if the verdict rests on the viewer's line, and what has been read already gives a reason:
+a third of the relay's rooms had a bout in the 35 s that are read anyway, or the room's own witnesses were unusually troubled.
+
+**The incident** takes three slices as the three periods, so it is dated to 30 s and opens a minute or more late. Only a restless slice waits for the two after it.
+Up to eight rooms are probed for who was hit, which also gives the count.
+
+## What was tried
+
+All figures count wrong verdicts, unless they say otherwise. The second generator was written by an independent test of verdicts, and has 160 tickets of each kind.
+
+| step | gain | cost |
+| --- | --- | --- |
+| Votes alone, and five times the others' trouble | `relay-chronic`: 275 to 5, on 16 seeds | `provider-chronic-fills-relay`: 1 to 51 |
+| Ten times | that fell to 2, on 24 seeds | about 2% of the relay's tickets are undecided |
+| A bout to spare, and the others' mean in place of their median period | no ratio rests on a period that is empty by chance | none seen on 50 seeds |
+| The room's own witnesses, only where they are ten or more | `office-chronic` stays at 0, and a keynote alone can convict | |
+| The second generator then put one bad line in each room | | 129 wrong and 20 false incidents. A local provider gave 74 and 13 |
+| The probe in rooms of any size, and the test of even shares | 0 and 9 wrong | its chronic relay fell from 150 right to 140 |
+| The probe for incidents too | no false incident in either | 2 of its 14 incidents are missed, as before |
+
+GRADES
+
+## Wrong guesses
+
+- I took a fault in most rooms for a fault of most people. Counts name nobody, and one bad line in each room gives the same counts. My own look-alikes all spared some rooms, so they did not show that.
+- People who take turns are sometimes hit at once, and one person never is. I tested the votes for such overlaps, but four rooms are due only about ten seconds of them. It caught 3 of the 20 false incidents at most, and went.
+- The ratio to the other relays cannot separate the two kinds. On 50 seeds the median ratio of a provider's fleet reached 9.5, and that of a chronic relay's fell to 6.6.
+
+## What is left
+
+- If nearly all of one relay's people have bad lines and nobody else has, the reports are those of a chronic relay. `TestRareFaultsHaveTheReportsOfCommonOnes` shows the twins. A provider that has about half of a few rooms can come close to that by chance. Tags are not read here, and would tell.
+- A viewer's own short fault on a chronic relay is taken for one of its bouts.
+- The first minute of such a fault is still put on the viewers, if the ticket's span ends there.
+- A host who only sends is told of no episode, as no single bout hits their audience.
