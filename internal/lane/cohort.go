@@ -27,7 +27,11 @@ func (l *Lane) markCohorts(seat uint32, layout *report.Layout, stamp *clock.Stam
 
 // markSending leaves the mark of what a new report sent, if it has one.
 func (l *Lane) markSending(seat uint32, layout *report.Layout, stamp *clock.Stamp, row *report.Row) {
-	flags := relaysign.SendingFlags(layout, row)
+	flagsOf := relaysign.SentLossFlags
+	if l.voter.MarksCutOffSenders() {
+		flagsOf = relaysign.SendingFlags
+	}
+	flags := flagsOf(layout, row)
 	if flags == 0 {
 		return
 	}

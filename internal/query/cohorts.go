@@ -31,16 +31,26 @@ type CohortsQuestion struct {
 
 // cohortParts returns the cohorts' faults in a slice.
 func (q *inquest) cohortParts(ctx context.Context, c incident.Case) (incident.Parts, error) {
+	return q.readCohorts(ctx, c, false)
+}
+
+// settledCohortParts is cohortParts for a case that has no sign of a cohort's fault, of which the peak has many.
+// They share one search, which is made once the slice is final, and finds nothing until then.
+func (q *inquest) settledCohortParts(ctx context.Context, c incident.Case) (incident.Parts, error) {
+	return q.readCohorts(ctx, c, true)
+}
+
+func (q *inquest) readCohorts(ctx context.Context, c incident.Case, onlySettled bool) (incident.Parts, error) {
 	if q.cohorts == nil {
 		return nil, nil
 	}
-	now := &cohortReading{inquest: q, status: verdict.Final}
+	now := &cohortReading{inquest: q, onlySettled: onlySettled, status: verdict.Final}
 	parts, err := now.parts(ctx, c)
 	if err != nil {
 		return nil, err
 	}
 	if now.status == verdict.Final && len(parts) > 0 && now.changed {
-		first, err := (&cohortReading{inquest: q, asFirstClosed: true}).parts(ctx, c)
+		first, err := (&cohortReading{inquest: q, onlySettled: onlySettled, asFirstClosed: true}).parts(ctx, c)
 		if err != nil {
 			return nil, err
 		}
@@ -58,6 +68,8 @@ type cohortReading struct {
 	inquest *inquest
 	// asFirstClosed is as in a cohort.Scope.
 	asFirstClosed bool
+	// onlySettled is set by settledCohortParts.
+	onlySettled bool
 	// read covers what the searches have read, and changed says that some of it came late or was erased.
 	read    clock.Span
 	changed bool
@@ -97,6 +109,9 @@ func (r *cohortReading) search(ctx context.Context, c incident.Case) (*cohort.Fi
 	reads := scope.Reads().Span()
 	// Any relay may have members, so the watermark is that of them all. It is read first, so that the marks have all that it has passed.
 	question := VotesQuestion{Wants: []relayvote.Want{{Relay: relayvote.AllRelays}}, Until: reads.To + relayvote.GuardMs, Passive: !r.inquest.mayClose, Incident: true}
+	if r.onlySettled {
+		question.Wants[0].Seconds = scope.Reads()
+	}
 	votes, err := r.inquest.wholeVotes(ctx, &question)
 	if err != nil {
 		return nil, err
@@ -104,14 +119,22 @@ func (r *cohortReading) search(ctx context.Context, c incident.Case) (*cohort.Fi
 	if err := checkExpiry(votes.Expired, reads); err != nil {
 		return nil, err
 	}
-	found, err := r.inquest.cohorts.FindCohorts(ctx, CohortsQuestion{Scope: scope})
+	open, asked := votes.Evidence[0].Watermark < question.Until, CohortsQuestion{Scope: scope}
+	r.read = r.read.Cover(reads)
+	if open {
+		r.status = verdict.Provisional
+	}
+	if r.onlySettled && open {
+		return new(cohort.Finding), nil
+	}
+	if r.onlySettled {
+		asked.Shared, asked.Settled = true, hashOf(votes.Evidence[0].Tallies)
+	}
+	found, err := r.inquest.cohorts.FindCohorts(ctx, asked)
 	if err != nil {
 		return nil, err
 	}
-	if votes.Evidence[0].Watermark < question.Until {
-		r.status = verdict.Provisional
-	}
-	r.read, r.changed = r.read.Cover(reads), r.changed || found.Late+found.Erased > 0
+	r.changed = r.changed || found.Late+found.Erased > 0
 	return found, nil
 }
 

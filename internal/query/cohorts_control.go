@@ -113,17 +113,22 @@ func (o *others) searchCohorts(scope cohort.Scope, relay string) (now, then *coh
 }
 
 // settledVotes returns a hash of the totals of all relays in some seconds. Each mark that a control reads is also a vote, so it stands for them too.
-func (o *others) settledVotes(seconds relayvote.Seconds, relay string) (hash uint64, _ error) {
+func (o *others) settledVotes(seconds relayvote.Seconds, relay string) (uint64, error) {
 	want := relayvote.Want{Relay: relayvote.AllRelays, About: relay, Seconds: seconds}
 	if err := o.fetch([]relayvote.Question{{Relay: relay}}, func(relayvote.Question) relayvote.Want { return want }); err != nil {
 		return 0, err
 	}
+	return hashOf(o.read[want]), o.gap
+}
+
+// hashOf is never 0.
+func hashOf(totals []relayvote.Tally) (hash uint64) {
 	var encoded []byte
-	for _, t := range o.read[want] {
+	for _, t := range totals {
 		encoded = t.Append(append(encoded[:0], t.Room[:]...))
 		hash += xxhash.Sum64(encoded) // a sum, as they come in no order
 	}
-	return hash | 1, o.gap
+	return hash | 1
 }
 
 func bearingsIn(found *cohort.Finding) (all []cohort.Bearings) {

@@ -17,6 +17,7 @@ import (
 //
 // The search for cohorts reads every shard, and would make each sender's incident wait for all relays. So it is made only
 // for a sender with tags, and only if other rooms had trouble too, both on the sender's relay and on others.
+// Their votes cannot show that where people watch many senders and lose one. The incident then waits, and shares a search with all like it.
 
 // partOfCohortsFault reports whether an incident is that of a sender whose cohort lost what it sent as it began.
 func (q *inquest) partOfCohortsFault(ctx context.Context, i *incident.Incident) (bool, error) {
@@ -27,15 +28,15 @@ func (q *inquest) partOfCohortsFault(ctx context.Context, i *incident.Incident) 
 	if err != nil {
 		return false, err
 	}
-	tags, relay, err := h.seatOf(ctx, i.Culprit, i.Start)
-	if err != nil || tags == "" || relay == "" {
+	seat, err := h.seatOf(ctx, i.Culprit, i.Start)
+	if err != nil || seat.tags == "" || seat.relay == "" {
 		return false, err
 	}
-	question := relayvote.Question{Relay: relay, Episode: i.Span().Intersect(h.span), Cut: true}
+	question := relayvote.Question{Relay: seat.relay, Episode: i.Span().Intersect(h.span), Cut: true}
 	widespread, err := h.others.widespread(question)
 	shared := false
 	if widespread {
-		shared, err = h.others.sharedByCohort(question, tags)
+		shared, err = h.others.sharedByCohort(question, seat.tags)
 	}
 	q.restOn(h)
 	if err == nil && h.others.gap != nil {
@@ -43,29 +44,45 @@ func (q *inquest) partOfCohortsFault(ctx context.Context, i *incident.Incident) 
 		q.status = verdict.Provisional
 		return false, nil //nolint:nilerr // the gap only keeps it provisional
 	}
-	if err != nil || shared || !widespread {
+	if err != nil || shared || !widespread && !seat.amongSenders {
 		return shared, err
 	}
+	read := q.settledCohortParts
+	if widespread {
+		read = q.cohortParts
+	}
 	// A control does not read what was sent, so only the cohorts' own case finds a fault of uplinks alone.
-	parts, err := q.cohortParts(ctx, incident.Case{Subject: incident.Cohorts, Slice: q.of.Slice})
-	return slices.ContainsFunc(parts, func(part incident.Incident) bool { return part.TakesUplink(tags, i.Span()) }), err
+	parts, err := read(ctx, incident.Case{Subject: incident.Cohorts, Slice: q.of.Slice})
+	return slices.ContainsFunc(parts, func(part incident.Incident) bool { return part.TakesUplink(seat.tags, i.Span()) }), err
 }
 
-// seatOf returns the tags and the relay of a participant's first tagged session that was sending at about a time.
-func (h *hearing) seatOf(ctx context.Context, participant string, at int64) (report.Tags, string, error) {
+// senderSeat is where a sender was.
+type senderSeat struct {
+	tags  report.Tags
+	relay string
+	// amongSenders says that their audience took in so many others that losing this one did not turn its votes.
+	amongSenders bool
+}
+
+// seatOf returns that of a participant's first tagged session that was sending at about a time.
+func (h *hearing) seatOf(ctx context.Context, participant string, at int64) (senderSeat, error) {
 	ends := clock.Instant(at).Widen(incident.LullMs, incident.LullMs)
 	answer, err := h.room.Ask(ctx, &scan.Question{Accounts: &scan.AccountsQuestion{Participants: []string{participant}, Ends: ends}})
 	if err != nil {
-		return "", "", err
+		return senderSeat{}, err
 	}
 	for _, a := range answer.Accounts {
 		for _, r := range a.Rows {
 			if a.Session.Tags != "" && ends.Contains(r.At.End) && len(r.Layout.Shape.Sent) > 0 {
-				return a.Session.Tags, r.Layout.Shape.Relay, nil
+				return senderSeat{a.Session.Tags, r.Layout.Shape.Relay, watchesSeveral(r.Layout.Shape.Received)}, nil
 			}
 		}
 	}
-	return "", "", nil
+	return senderSeat{}, nil
+}
+
+func watchesSeveral(tracks []report.Received) bool {
+	return slices.ContainsFunc(tracks, func(t report.Received) bool { return t.From != tracks[0].From })
 }
 
 // widespread reports whether other rooms had trouble during an episode, both on its relay and on others.

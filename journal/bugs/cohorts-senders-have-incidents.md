@@ -12,4 +12,4 @@
 
 **Cost.** Such an incident takes one more round, and is final only once its relay's watermark has passed. While that relay's other rooms are out of reach, it stays provisional.
 
-**What is left.** If so few of a cohort send that the other rooms' votes show nothing, they keep their own incidents.
+**What is left.** If so few of a cohort send that the other rooms' votes show nothing, they keep their own incidents, unless they are [in meetings of several senders](uploads-in-meetings.md).

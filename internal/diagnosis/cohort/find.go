@@ -21,6 +21,9 @@ const (
 	// lullSeconds without trouble end a run.
 	lullSeconds = 5
 
+	// A browser whose checks go unanswered calls itself disconnected after givesUpSeconds. Until then, a dead uplink leaves no mark.
+	givesUpSeconds = 5
+
 	// restSeconds beside a core are more than its edges and the wait for a picture.
 	restSeconds = 8
 	// These bound a search, whatever tags a platform sets: the cohorts whose course is followed, the trials in a round, and the cohorts convicted.
@@ -96,6 +99,9 @@ func convictOne(q Question, ask Ask, earlier map[Trial]int) (_ []Fault, unproven
 			c.Sequel = c.Harm&Dark != 0 && !s.sudden
 			if q.Senders {
 				c.Harm |= Sending
+			}
+			if q.Senders && c.Harm&Dark != 0 {
+				c.Run.First = max(q.Seconds.First, c.Run.First-givesUpSeconds)
 			}
 			convicted = append(convicted, c)
 		} else if c.widespread {

@@ -1,6 +1,8 @@
 package relaysign
 
 import (
+	"slices"
+
 	"example.com/freezeframe/internal/diagnosis/cohort"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/diagnosis/symptom"
@@ -36,7 +38,17 @@ func CohortFlags(layout *report.Layout, row *report.Row, sign relayvote.Sign) (f
 }
 
 // SendingFlags reads what one report shows of the tracks that it sent. It leaves a mark unless the result is 0.
-func SendingFlags(layout *report.Layout, row *report.Row) (flags cohort.Flags) {
+func SendingFlags(layout *report.Layout, row *report.Row) cohort.Flags {
+	// An uplink that lets nothing through is told of no loss either. Its browser only finds that its checks go unanswered.
+	sends := slices.ContainsFunc(layout.Shape.Sent, func(t report.Sent) bool { return !t.EverMuted() })
+	if sends && layout.Shape.Connection >= report.Disconnected && row.Duration() <= longestReportMs {
+		return SentLossFlags(layout, row) | cohort.Sending | cohort.LostAudio | cohort.LostVideo | cohort.Dark
+	}
+	return SentLossFlags(layout, row)
+}
+
+// SentLossFlags is the part of SendingFlags that counts of lost packets give. Release 4.0.0 marks only those.
+func SentLossFlags(layout *report.Layout, row *report.Row) (flags cohort.Flags) {
 	for i := range layout.Shape.Sent {
 		t := &layout.Shape.Sent[i]
 		// A sender's count of packets has the lost ones in it.
