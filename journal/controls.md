@@ -1,5 +1,7 @@
 # A provider's fault was blamed on the relays
 
+[Weighing the causes](weighing-causes.md) replaced the rules and thresholds that this entry describes.
+
 [Timing and reach](timing.md) supersedes much of what is left here.
 
 Where sessions have tags, [the search for cohorts](cohorts.md) now corrects the control.

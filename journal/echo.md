@@ -1,5 +1,7 @@
 # A control reads the timing of the trouble elsewhere
 
+[Weighing the causes](weighing-causes.md) replaced the rules and thresholds that this entry describes.
+
 [The control](controls.md) compared how many were hit on each relay. That left a provider which fills one relay undecided, and so too two relays that each fail some people. In small fleets it took one for the other.
 
 One cause begins and ends everywhere together. So `relayvote/echo.go` keeps only that trouble on the other relays which kept step with the accused one's, and corrects the control by it.

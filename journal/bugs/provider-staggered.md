@@ -1,5 +1,7 @@
 # A provider whose fault ended 3 s apart on two relays convicted one of them
 
+[Weighing the causes](../weighing-causes.md) has since replaced the fix below. Its tests remain.
+
 **Found by** an independent test of verdicts. A sweep of generated fleets, and the simulator on new seeds, then showed the rest of its kind.
 
 **How it showed.** An untagged provider had 85% of the viewers on one healthy relay and 15% on the other, where its fault ended 3 s sooner. Of 73 final verdicts, 52 blamed the first relay. Before [the echo](../echo.md) they were `inconclusive`.

@@ -20,4 +20,4 @@
 **What failed, or is left.** A shorter fault is still taken for the person's link, which `TestARelayThatFailsAFewForSomeSecondsIsNotTakenForTheirDownlinks` shows. Accepting one room in seven from 6 s on mended 22 more verdicts, and cost 44 right ones. Accepting two rooms in ten from 8 s on mended 13 and cost 28.
 Both also cost tickets on the real Firefox rooms, whose separate faults were injected at the same moments. The longest of those is 14 s, and the threshold of 15 s was chosen with that in view.
 
-Reading the control for a keynote that lost two senders mended `TestAProviderThatHasTwoSendersOfAKeynoteIsNotTakenForTheirRelay`. But in the fault harness, a keynote's failing relay then got a viewer's downlink blamed, as if unrelated trouble elsewhere had acquitted it. That part is undone, and the test is expected to fail.
+Reading the control for a keynote that lost two senders mended `TestAProviderThatHasTwoSendersOfAKeynoteIsNotTakenForTheirRelay`. But in the fault harness, a keynote's failing relay then got a viewer's downlink blamed, as if unrelated trouble elsewhere had acquitted it. That part was undone. It is back since [the control weighs the causes](../weighing-causes.md), and only if the relay's own other rooms were troubled too.

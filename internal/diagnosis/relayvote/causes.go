@@ -1,9 +1,6 @@
 package relayvote
 
-import (
-	"math"
-	"slices"
-)
+import "math"
 
 // Two causes can leave a relay's people in trouble: its own fault, or that of something which people on many relays share,
 // and which is called a provider here. Each comes in several forms. A form has a chance, and makes what every relay shows
@@ -48,7 +45,7 @@ const (
 	chanceRegional = 0.02
 	regionalRelays = 3.0
 	// It has far more of the accused relay's people than of the others' with chanceFills. The more relays there are, the more
-	// local each is, and with localRelays that chance has grown by mostFills, which is as high as it gets.
+	// local each is, so that chance grows with their number. It has reached mostFills by localRelays.
 	chanceFills = 0.23
 	localRelays = 14.0
 	mostFills   = 0.9
@@ -163,7 +160,7 @@ func (s *survey) chanceOfProvider() float64 {
 // addRelays adds the forms in which the accused relay failed, and the others had only what spilled over or failed with it.
 func (t *trial) addRelays(c *causes) {
 	outright := chanceOutright * t.accused.outright()
-	inPart := (1 - chanceOutright) * t.accused.inPart(2, relayByRooms)
+	inPart := (1 - chanceOutright) * t.accused.inPart(aFew, relayByRooms)
 	t.addPairs(c, outright+inPart)
 	inPart *= 1 + flickerWeight*t.flicker
 	for level, chance := range t.spillLevels(func(e *echo) bool { return e[together].isOutright() }) {
@@ -220,7 +217,8 @@ func (t *trial) spilled(w *witness, level int) float64 {
 
 // asLostSenders is the likelihood of a toll if it is of rooms that lost some other relay's senders.
 func (t *trial) asLostSenders(l *likelihoods, level int) float64 {
-	singles := either(t.flicker, 0.9, spillSingles)
+	const singlesIfBrief = 0.9
+	singles := either(t.flicker, singlesIfBrief, spillSingles)
 	return either(singles, l.around(bothWays, max(nobody, level-1)), l.around(byRooms, level))
 }
 
@@ -235,8 +233,9 @@ func (t *trial) spillLevels(failedToo func(*echo) bool) []float64 {
 			exposed += e[together].rooms
 		}
 	}
-	reach := spillReach * max(lost/max(1, exposed), shares[1])
+	reach := spillReach * max(lost/max(1, exposed), shares[nobody+1])
 	return chancesOfLevels(func(share float64) float64 {
+		// Beyond the reach it soon becomes rare, and more so if it takes most of a relay's rooms.
 		const mostRooms, seldom = 0.55, 0.1
 		chance := math.Pow(reach/max(reach, share), 4)
 		if share > mostRooms {
@@ -261,15 +260,17 @@ func chancesOfLevels(relative func(share float64) float64) (chances []float64) {
 
 // addProviders adds the forms in which a provider failed.
 func (t *trial) addProviders(c *causes) {
-	least := min(max(shares[2], leastPresence/(t.relays+1)), shares[many])
+	// A share below the least is rare, and not impossible.
+	least := min(max(shares[aFew], leastPresence/(t.relays+1)), shares[many])
 	levels := chancesOfLevels(func(share float64) float64 { return math.Pow(min(1, share/least), 3) })
-	fills := min(mostFills, chanceFills+mostFills*math.Pow(t.relays/localRelays, 2))
-	failedToo := duringProvider*t.accused.outright() + inPartDuringProvider*t.accused.inPart(2, relayByRooms)
+	locality := t.relays / localRelays
+	fills := min(mostFills, chanceFills+mostFills*locality*locality)
+	failedToo := duringProvider*t.accused.outright() + inPartDuringProvider*t.accused.inPart(aFew, relayByRooms)
 	for p := range patterns {
 		for level := nobody + 1; level < everybody; level++ {
 			chance := providerWeight * p.chance(providerByRooms) * levels[level]
 			even, filling := (1-fills)*t.accused.around(p, level), fills*t.accused.from(p, max(level, third))
-			if slices.Contains([]pattern{bothWays, byRooms}, p) {
+			if takesSenders := p == bothWays || p == byRooms; takesSenders {
 				filling *= hiddenFills
 			}
 			for when, timed := range [timings]float64{1 - chanceStaggered - chanceUntimed, chanceStaggered, chanceUntimed} {

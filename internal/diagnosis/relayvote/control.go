@@ -2,6 +2,7 @@ package relayvote
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/stat"
@@ -53,6 +54,8 @@ const (
 	leastSingledPercent = 4
 	// leastControlRooms on a relay are enough to say whether it singled people out.
 	leastControlRooms = 3
+	// leastPooledRooms on all the other relays together can show a provider, and are more than the relays that one room is spread over.
+	leastPooledRooms = 10
 	// A relay has failed outright if outrightPercent of its people are troubled in one second. A provider that takes the hosts too often reaches nine in ten.
 	outrightPercent = 96
 	// A provider that fails both ways takes whole rooms with their hosts, and so can hit all of a few rooms. If it is
@@ -136,7 +139,7 @@ func compareTotals(q Question, reads Seconds, totals []Tally) Control {
 		return Widespread
 	case s.sparedNobody() && provider < likelyChance:
 		return Confined
-	case 1-provider >= convictChance && !s.tooFewToShowAFew():
+	case 1-provider >= convictChance && !s.controlsTooSmall():
 		return Confined
 	}
 	return s.doubt()
@@ -144,8 +147,8 @@ func compareTotals(q Question, reads Seconds, totals []Tally) Control {
 
 // hasStrangers reports whether the other relays have more rooms than the ticket's own, which may be spread over several.
 func (s *survey) hasStrangers() bool {
-	const mostRelaysOfARoom = 9
-	return s.elsewhere(overlapping).rooms > mostRelaysOfARoom || slices.ContainsFunc(s.others, func(e echo) bool { return e[overlapping].rooms > 1 })
+	hasSeveral := func(e echo) bool { return e[overlapping].rooms > 1 }
+	return s.elsewhere(overlapping).rooms >= leastPooledRooms || slices.ContainsFunc(s.others, hasSeveral)
 }
 
 // sparedNobody reports whether no more of the accused relay's people were spared than reports that straddle a second give.
@@ -155,12 +158,15 @@ func (s *survey) sparedNobody() bool {
 	return s.own.isOutright() && fringeOneIn*s.own.singled < s.own.troubled()
 }
 
-// tooFewToShowAFew reports whether the accused relay only singled a few people out, and the others have so few rooms
-// that a provider with a smaller share there may have had nobody. Its chances then rest on what is common, and not on the reports.
-func (s *survey) tooFewToShowAFew() bool {
-	const wholeOneIn, fewPercent = 8, 25
-	onlyAFew := s.own.singlesOut() && wholeOneIn*s.own.whole < s.own.troubled() && 100*s.own.share() <= fewPercent+1
-	return onlyAFew && s.own.share()*s.elsewhere(overlapping).rooms <= leastControlRooms
+// controlsTooSmall reports whether the accused relay singled people out, and the others have so few rooms that a provider with
+// a smaller share there may have had nobody. Its chance then rests on what is common, and not on the reports.
+func (s *survey) controlsTooSmall() bool {
+	const wholeOneIn, quarter = 8, 0.26
+	rooms := s.elsewhere(overlapping).rooms
+	// Where it singled out only a few and took no rooms, it takes more to show them elsewhere.
+	onlyAFew := s.own.share() <= quarter && wholeOneIn*s.own.whole < s.own.troubled()
+	tooSmall := math.Round(rooms) < leastPooledRooms || onlyAFew && s.own.share()*rooms <= leastControlRooms
+	return s.own.singlesOut() && tooSmall
 }
 
 // doubt is the control when neither cause is sure. It says which trace of a provider there is, and without any the relay is not doubted.

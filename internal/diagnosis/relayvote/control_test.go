@@ -2,6 +2,8 @@ package relayvote
 
 import (
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -102,5 +104,29 @@ func TestAnEchoAcquitsNoRelayWhileReportsMayBeGathered(t *testing.T) {
 	episode := clock.Span{From: 30_000, To: 33_000}
 	if got := Compare(Question{Relay: "r0", Episode: episode, Gathering: episode}, Seconds{Next: 33}, pieces); got != Echoed {
 		t.Errorf("got %d, want %d", got, Echoed)
+	}
+}
+
+// Clients choose what the totals hold, and an episode may lie at either end of what is read.
+func TestAnyTotalsGiveAChance(t *testing.T) {
+	rng, reads := rand.New(rand.NewPCG(1, 1)), Seconds{Next: 20}
+	for range 2000 {
+		var totals []Tally
+		for relay := range 1 + rng.IntN(4) {
+			total, most := Tally{Room: TotalID(fmt.Sprint("r", relay)), Counts: make([]Counts, reads.Len())}, uint32(1)<<rng.IntN(20)
+			for second := range total.Counts {
+				for sign := range NoSign {
+					total.Counts[second][sign] = rng.Uint32N(2) * rng.Uint32N(most+1)
+				}
+			}
+			totals = append(totals, total)
+		}
+		first := rng.Int64N(reads.Next)
+		episode := Seconds{First: first, Next: first + 1 + rng.Int64N(reads.Next-first)}
+		if s := surveyOf("r0", totals, reads, episode); s != nil {
+			if chance := s.chanceOfProvider(); math.IsNaN(chance) || chance < 0 || chance > 1 {
+				t.Fatalf("the chance is %v in the seconds %v of %v", chance, episode, totals)
+			}
+		}
 	}
 }

@@ -66,8 +66,10 @@ type series []Counts
 func troubledUnits(c Counts) int64 { return int64(c[besideSpared]) + int64(c[withWholeRoom]) }
 
 // sorted returns those of some seconds that have reports, the calmest first.
-func (s series) sorted(first, next int) series {
-	some := slices.DeleteFunc(slices.Clone(s[first:max(first, next)]), func(c Counts) bool { return c.Total() == 0 })
+func (s series) sorted(first, next int) series { return s.sortedInto(nil, first, next) }
+
+func (s series) sortedInto(spare series, first, next int) series {
+	some := slices.DeleteFunc(append(spare, s[first:max(first, next)]...), func(c Counts) bool { return c.Total() == 0 })
 	slices.SortStableFunc(some, func(a, b Counts) int { return cmp.Compare(troubledUnits(a), troubledUnits(b)) })
 	return some
 }
@@ -111,7 +113,8 @@ func (s series) flicker(first, next int) float64 {
 
 // median is the toll of the middle one of up to stepSeconds from one on. It has no rooms if none of them has reports.
 func (s series) median(first, seconds int) toll {
-	some := s.sorted(min(max(0, first), len(s)), min(first+seconds, len(s)))
+	var spare [stepSeconds]Counts
+	some := s.sortedInto(spare[:0], min(max(0, first), len(s)), min(first+seconds, len(s)))
 	return some[max(0, len(some)-1)/2 : min(len(some), len(some)/2+1)].mean()
 }
 

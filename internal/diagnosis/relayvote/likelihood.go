@@ -11,6 +11,8 @@ var shares = [...]float64{0, .015, .03, .06, .12, .2, .33, .5, .68, .84, 1}
 // The levels that have a meaning of their own.
 const (
 	nobody = 0
+	// aFew is the least that a fault of many people's hits.
+	aFew = 2
 	// Private trouble seldom reaches the level of many.
 	many = 4
 	// third is the least that a provider has of a relay which it fills.
