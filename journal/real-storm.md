@@ -55,3 +55,26 @@ any other assumption. It is 2 to 4%, chosen so that a ticket is two to three cal
 
 It is the difference from a run of the same seed with no tickets, and not a share of a profile. So it includes what tickets cause elsewhere: windows that are kept up, woken clients, and the collector.
 The two runs begin at different times, and the physics draws its luck from the time, so they have the same people and faults but not the same packets.
+
+## What was wrong with it at first
+
+- **It graded right verdicts as wrong.** Some viewers got the lowest layer, which has a quarter of the frames. Of a sender with 15 a second that is a slide show, which the rules rightly take for lost picture, while the truth counts no layer as harm.
+  On one seed 0.7% of the tickets were wrong for that reason. All five that were read offline had that layer. The lowest layer is now used only if every sender has 24 frames or more, and the same seed then had none wrong.
+  The simulator still calls that layer harmless in its kind `lowest-layer`, and calls 3 frames a second a fault in `slide-show`.
+- **A page that vanished stayed connected** for up to 30 s, waiting for an ack that the server had put off. It now asks for its acks at once.
+
+## Other cliffs
+
+Each is one storm of 2 minutes on 8,000 viewers, seed 11, with 1,500 tickets in the busiest minute, beside the same with no tickets. They ran on five busy cores, where CPU time varies by a quarter, so only the large differences mean anything.
+All had the fault of the lowest layer.
+
+| storm | CPU a ticket, ms | calls a ticket | nodes and edges with no tickets, cores | what grows, as a share of the nodes' CPU |
+| --- | --- | --- | --- | --- |
+| `--twist consoles`, with ten times the polls and timelines | 82 | 7.1 | 0.34 | Nothing in particular: a poll costs what a first call does. 4% of the calls were refused, and reports too |
+| 45 minutes of past | 64 | 2.3 | 0.80 | Reading people's own reports from history, from 8 to 29%. The past had not been saved in time, so both runs carried its backlog |
+| `--twist tabs` | 44 | 2.7 | 0.44 | A minute's report stands alone, so each probe loads its session beside the raster: from 0.4 to 10%. Only 82% were right at once |
+| JSON posts, of ten reports each | 37 | 2.1 | 0.53 | Scans and new rasters, from 17 to 37%. The past had not been saved in time here either |
+| `--twist unsynced` | 36 | 2.0 | 0.51 | Placing reports, 5.7%; mending the waiting ones, 4.3%; storing them at each seal, 2% |
+| `--twist gaps` | 30 | 2.0 | 0.38 | Counting debts, from 0.6 to 7.2%, and [3.5% since](bugs/waiting-reports-summed-again.md#the-debts) |
+| `--twist steps` | 29 | 2.0 | 0.43 | Nothing. But 0.45% were wrong, also with the lowest layer mended. The cause has not been looked for |
+| no twist | 28 | 2.0 | 0.34 | |
