@@ -78,3 +78,5 @@ All had the fault of the lowest layer.
 | `--twist gaps` | 30 | 2.0 | 0.38 | Counting debts, from 0.6 to 7.2%, and [3.5% since](bugs/waiting-reports-summed-again.md#the-debts) |
 | `--twist steps` | 29 | 2.0 | 0.43 | Nothing. But 0.45% were wrong, also with the lowest layer mended. The cause has not been looked for |
 | no twist | 28 | 2.0 | 0.34 | |
+
+Galleries are no cliff at this size. A minute of the wide mix on 8,000, with no keynote and 1,500 tickets, cost 9 ms a ticket. Tickets on galleries alone were not timed.
