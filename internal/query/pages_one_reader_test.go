@@ -245,3 +245,19 @@ func TestAnEpisodeInTwoStretchesIsListedOnce(t *testing.T) {
 		}
 	}
 }
+
+// One of two senders is muted for most of a relay's fault.
+func TestALargeRoomsEpisodeIsNotDatedByASenderWhoWasAway(t *testing.T) {
+	t.Parallel()
+	for away := range 2 {
+		m := meeting{people: 24, senders: 2, seconds: 100, muted: map[int]runs{away: {{38, 49}}}, downlink: map[int]runs{}}
+		for i := 1; i < m.people; i += 2 {
+			m.downlink[i] = runs{{40, 54}}
+		}
+		rooms := m.rooms()
+		episodes := orPanic(query.New(asIfLarge{Rooms: rooms}, rooms.End).Episodes(t.Context(), "1", m.span())).Episodes
+		if len(episodes) != 1 || episodes[0].Start > at(41) || episodes[0].End < at(53) {
+			t.Errorf("the episodes are %+v", episodes)
+		}
+	}
+}

@@ -232,6 +232,19 @@ func nextJurors(cases []*leadCase) (jurors []juror) {
 	return jurors
 }
 
+// dateByOtherLeads gives a testimony back the part of its juror's episode that several of their neighbours' counts show of another of its senders.
+// Its own lead may be of a sender who was away for a part of the fault.
+func (j *jury) dateByOtherLeads(t *Testimony) {
+	for _, c := range j.cases {
+		if c.Lead == t.lead || !c.Counted || c.Relay != t.lead.Relay || c.Size < episode.Several {
+			continue
+		}
+		if dated, better := c.Dated(t.Senders, t.Fault.Span); better && episode.Alike(dated, t.Fault.Span) && !episode.Alike(t.span(), t.Fault.Span) {
+			t.Start, t.End = min(t.Start, dated.From), max(t.End, dated.To)
+		}
+	}
+}
+
 // prolongChronic lets the fault of a relay that fails its viewers one at a time last for as long as its leads follow each other.
 // One ticket tells of only one bout.
 func (j *jury) prolongChronic(t *Testimony) {
@@ -316,6 +329,7 @@ func (j *jury) sit(jurors []juror) error {
 					j.prolongChronic(t)
 				} else {
 					t.odd = j.isOdd(who, t, n)
+					j.dateByOtherLeads(t)
 				}
 			}
 			return err

@@ -30,7 +30,9 @@ func FaultsIn(heard []Testimony) (all Faults) {
 			all.Shared = withTestimony(all.Shared, t)
 		}
 	}
-	slices.SortStableFunc(all.Shared, func(a, b Testimony) int { return cmp.Compare(a.Start, b.Start) })
+	slices.SortStableFunc(all.Shared, func(a, b Testimony) int {
+		return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.End, b.End), cmp.Compare(a.Culprit, b.Culprit))
+	})
 	return all
 }
 
