@@ -74,6 +74,7 @@ func (f *failedGateways) othersLag(passed, within int64) error {
 func TestAGatewaysFailureDelaysOnlyTheRoomsOfItsSessions(t *testing.T) {
 	f := failGateways(start(t, fiveEdges))
 	eventually(t, "the other rooms", func() error { return f.othersLag(0, shortAllowance+marginForOneHung-watermark.Lag) })
+	eventually(t, "the other rooms, while the edge hangs", func() error { return f.othersLag(f.cut, marginForOneHung) })
 	f.Kill(1 + hungEdge)
 	eventually(t, "the other rooms", func() error { return f.othersLag(f.cut, 0) })
 	// That took over four allowances.
