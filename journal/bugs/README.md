@@ -132,6 +132,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [The allowance ran on for a stream that was refused for want of buffers](buffer-refusal-unnamed.md).
 - [A newcomer whose only gateway had lost the nodes was late](newcomer-at-cut-off-gateway.md).
 - [A hang that began while all nodes were down went unnoticed](hang-in-an-outage.md).
+- [The relays' watermarks stood for four minutes](watermarks-stood-for-four-minutes.md).
 
 ## Misread tickets and sheets
 
@@ -463,6 +464,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [An unfinished upload kept an erased room](upload-keeps-erased.md).
 - [`erase room` gave up at once when the cluster was partly away](erase-room-without-a-time.md).
 - [After a vouch, an erased room stayed in the archive](vouch-leaves-erased-in-archive.md).
+- [A registration at an edge got 403 beside an erasure](edge-refused-beside-an-erasure.md).
 
 ## Backups and the archive
 
@@ -539,6 +541,8 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [A returning node was ready while its peers still ignored it](ready-while-ignored.md).
 - [A node with an old map drew empty machines into its cluster](stale-caller-invites.md).
 - [`status` said nothing of the waits around a vouch](status-hides-a-vouchs-waits.md).
+- [A node crashed just when it needed a vouch](stranded-copy-panics.md).
+- [A vouch that was refused gave data up later](refused-vouch-kept.md).
 
 ## Disks, panics and hangs
 

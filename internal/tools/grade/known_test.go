@@ -3,7 +3,6 @@ package grade
 import (
 	"testing"
 
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/tools/sim/scenario"
 )
 
@@ -181,7 +180,5 @@ func TestARelayThatFailsAFewForSomeSecondsIsNotTakenForTheirDownlinks(t *testing
 
 // It has 13 people there, who are too few for their tags to prove a cohort.
 func TestAProviderWithNobodyOnTheOtherRelaysIsNotTakenForTheirRelay(t *testing.T) {
-	if !knownbug.Expect(t, "relay-other-rooms") {
-		holdOneRoom(t, "provider-fills-relay", 5600052, 0)
-	}
+	holdOneRoom(t, "provider-fills-relay", 5600052, 0)
 }
