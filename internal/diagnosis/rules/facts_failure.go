@@ -381,11 +381,15 @@ func (f *facts) singledOutBeside(from string, counts func(relay string, there vo
 		return false
 	}
 	for outcomes := range s.byRelay {
-		relay, there := outcomes[0].Relay, votes{}
+		relay, there, partly := outcomes[0].Relay, votes{}, 0
 		for i := range outcomes {
 			there = there.plus(votes{outcomes[i].Classes[window.Together], outcomes[i].Classes[window.Clean]})
+			partly += outcomes[i].Classes[window.Partly]
 		}
-		if relay != f.found.Culprit && there.hit >= episode.Several && there.spared > 0 && there.atLeast(2*privatePercent) && counts(relay, there) {
+		// If most of the rest were hit for a part of the time, a fault of the sender's reached them all, and singled nobody out.
+		restSpared := there.spared > partly
+		severalHit := there.hit >= episode.Several && there.atLeast(2*privatePercent)
+		if relay != f.found.Culprit && severalHit && restSpared && counts(relay, there) {
 			return true
 		}
 	}

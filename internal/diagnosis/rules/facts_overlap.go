@@ -65,22 +65,46 @@ func sendersViewersFaredApart(f *facts) bool {
 	if !senderOnOtherRelay(f) || f.count(f.From, on(f.sender.Relay)).hit < 2 {
 		return false
 	}
-	if sendersRelaysViewersBeganApart(f) {
-		return true
-	}
-	if !blackout(f) {
-		return false
-	}
-	// The viewer got nothing, so the stream's speech cannot have reached the others through the same fault.
-	var heard votes
-	for _, p := range f.peerLinks(f.sender.Relay) {
-		if own, theirs := f.SpeechBeside(&p); theirs > episode.Several*own+tellingPackets/episode.Several {
-			heard.hit++
-		} else {
-			heard.spared++
+	return sendersRelaysViewersBeganApart(f) || blackout(f) && f.gotMoreSpeechOn(f.sender.Relay).severalAndMost()
+}
+
+// gotMoreSpeechOn counts as hit the sampled viewers on a relay who got far more of the sender's speech than the viewer did.
+func (f *facts) gotMoreSpeechOn(relay string) (more votes) {
+	for _, p := range f.peerLinks(relay) {
+		switch own, theirs := f.SpeechBeside(&p); {
+		case p.Session.Participant == f.viewer:
+		case theirs > episode.Several*own+tellingPackets/episode.Several:
+			more.hit++
+		default:
+			more.spared++
 		}
 	}
-	return heard.hit > 1 && heard.most()
+	return more
+}
+
+func (v votes) severalAndMost() bool { return v.hit > 1 && v.most() }
+
+// outageOutweighsUplink: the sender's uplink was in trouble and let most of the speech through, to the viewers on their relay.
+// None of it came to those on the viewer's, so that relay took all, and would have without the uplink's fault.
+func outageOutweighsUplink(f *facts) bool {
+	s := &f.sender
+	mildFault := s.Reported && s.CountsLoss && (senderLostPackets(f) || s.Queued()) && s.LossPercent < episode.MostPercent
+	if !mildFault || !blackout(f) || !senderOnOtherRelay(f) || !wholeRelayHit(f) {
+		return false
+	}
+	// Both samples are named before either is read, so that one round fetches them.
+	there, here := f.gotMoreSpeechOn(s.Relay), f.gotMoreSpeechOn(f.Link.Relay)
+	return there.severalAndMost() && here.spared > 1 && here.cleared()
+}
+
+// restsOnOutageBeyondUplink: the viewers elsewhere had trouble too, which the sender's own reports account for.
+func restsOnOutageBeyondUplink(f *facts) bool { return f.found.branch == branchOutageBeyondUplink }
+
+const branchOutageBeyondUplink = "outage-beyond-uplink"
+
+var ruleOutageBeyondUplink = rule{
+	name:     ruleRelay.name,
+	sentence: "Relay {relay}: its viewers got nothing of {whose} {media}, while {sender}'s own uplink, which had trouble too, let most of the speech through to others.",
 }
 
 // peersLostTouch: most others on the sender's relay heard nothing from it, for most of what the ticket asks about. No uplink does that to them.

@@ -95,7 +95,7 @@ var sendersRelaySuspect = suspect{part: sendersRelay, marks: []mark{
 	{"slowed-by-its-relay", ruleSlowedUnanswered, encoder, seen(blamesEncoder, anyOf(slideShowUnexplained, allOf(not(senderShortOfCPU), anyOf(
 		senderShowsNoQueue, senderMoved, senderCutOff, onlySendersRelayHit, allOf(framesOnlyHalved, anyOf(senderHeardNothing, allOf(senderBackedOff, anyOf(unfinished, momentary))))))))},
 
-	{"lost-on-other-relays-too", ruleNobodyWhole, localRelay | downlink, seen(not(blamesSendersRelay), not(viewersOwnWayFailed), lostBeforeTheFanOut)},
+	{"lost-on-other-relays-too", ruleNobodyWhole, localRelay | downlink, seen(not(blamesSendersRelay), not(viewersOwnWayFailed), not(restsOnOutageBeyondUplink), lostBeforeTheFanOut)},
 	{"earlier-relay-failed", ruleContested, anyRelay | downlink, seen(not(blamesSendersRelay), senderOnOtherRelay, not(viewersOwnWayFailed), earlierRelayMayHaveFailed)},
 	{"track-between-relays", ruleBetweenRelays, localRelay, hidden(blamesOneStream, anyOf(oneTrackStopped, allOf(lossUncounted, speechOnly)), senderOnOtherRelay, seenOnOneRelayOnly)},
 	{"audience-on-a-failing-relay", ruleContested, audienceLinks, seen(atMostHalfGotItWhole, not(personHasOwnEpisode), senderAtSameRelay, sendersRelayNamed,

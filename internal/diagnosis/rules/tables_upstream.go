@@ -16,6 +16,7 @@ var upstream = table{
 		{"viewers-relay-other-rooms", all{not(hitOnSeveralRelays), senderLostLittle, otherRoomsConvictViewersRelay}, blame(viewersRelay), ruleRelayRooms},
 	}},
 	{all{everybodyHit, sendersRelayNamed}, []row{
+		{branchOutageBeyondUplink, all{outageOutweighsUplink}, blame(viewersRelay), ruleOutageBeyondUplink},
 		{"loss-long-after-relays-failure", all{senderLostHeavily, lossLongOutlastsRelaysFailure}, blame(sendersUplink), ruleUplink},
 		{"senders-relay-failed-part", all{sendersLostTogether, sendersRelayFailedItsViewers}, blame(sendersRelay), ruleSenderRelay},
 	}},
