@@ -188,7 +188,10 @@ func (p *phases) pictureUntouched() bool {
 	}
 	usual, usualPermille := sum(p.usual)
 	pps, lostPermille := sum(p.until)
-	return pps >= symptom.OrdinaryAudioPPS && lostPermille <= usualPermille+strayPermille && stat.Distance(stat.Percent(pps, usual), 100) < resentPercent-100
+	// The seconds before may hold an earlier bout of the same fault, whose loss is not usual.
+	lostNone := lostPermille <= min(usualPermille, 10*chronicPercent)+strayPermille
+	asMany := stat.Distance(stat.Percent(pps, usual), 100) < resentPercent-100
+	return pps >= symptom.OrdinaryAudioPPS && lostNone && asMany
 }
 
 // SessionAt picks the session that was there as the span began, and has the most to say of it.

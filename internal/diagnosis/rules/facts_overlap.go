@@ -127,3 +127,19 @@ func peersLostTouch(f *facts) bool {
 	}
 	return deaf.hit > 1 && deaf.most()
 }
+
+// sendersViewersLostItFirst: by an audience's counts, those on the sender's relay had lost the stream for seconds while the others still got it.
+// So that relay's fault let the stream through to them, and another may have stopped it.
+func sendersViewersLostItFirst(f *facts) bool {
+	var own, elsewhere clock.Span
+	for _, e := range f.search.Episodes {
+		switch {
+		case e.Viewer != nil || e.From != f.From:
+		case e.Link.Relay != f.sender.Relay && e.Span.Overlaps(f.Span):
+			elsewhere = elsewhere.Cover(e.Span)
+		case e.Link.Relay == f.sender.Relay && e.Span.Widen(0, episode.LullMs).Overlaps(f.Span):
+			own = own.Cover(e.Span)
+		}
+	}
+	return !own.Empty() && !elsewhere.Empty() && own.From+lingersMs < elsewhere.From && episode.Alike(elsewhere, f.Span)
+}

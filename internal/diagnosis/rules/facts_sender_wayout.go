@@ -68,7 +68,7 @@ func (f *facts) lostMoreThanSender() votes {
 // wayOutLostNothing: the viewers lost no more than the sender did, which clears the sender's relay.
 // A relay that feeds others can lose a stream once, on its way in to them all. It is cleared only if the sender also cut back as behind a cap.
 func wayOutLostNothing(f *facts) bool {
-	partial := (!f.Outage && !nothingCame(f) || f.LossFirst) && !f.sender.OutOfTouch
+	partial := (!f.Outage && !nothingCame(f) || f.LossFirst || mostSpeechGotThrough(f)) && !f.sender.OutOfTouch
 	if !partial || !senderLostPackets(f) {
 		return false
 	}
@@ -83,6 +83,12 @@ func wayOutLostNothing(f *facts) bool {
 		return f.waysOutTo([]episode.PeerLink{f.ViewersLink()}).mostlyWhole()
 	}
 	return f.waysOut().mostlyWhole()
+}
+
+// mostSpeechGotThrough: both ends count partial loss. What looks like an outage is then a picture that its sender gave up, beside a pause in speech.
+func mostSpeechGotThrough(f *facts) bool {
+	gaveUpPicture := f.sender.Stopped[report.Video] && f.sender.LimitedByBandwidth
+	return gaveUpPicture && senderLostUnderHalf(f) && f.Speech && f.HarmPercent < episode.MostPercent
 }
 
 // sharesShowNoSecondLoss: the sender's share of lost packets is most of the viewers'. That must do where their counts cannot be matched.

@@ -78,11 +78,11 @@ func (f *facts) signOfWork() sign {
 		return sparedViewers
 	case f.otherRoomsClear(f.sender.Relay):
 		return otherRooms
-	case nothingCame(f) && f.sender.HeardRelay:
+	case nothingCame(f) && f.sender.HeardRelay && !mostSpeechGotThrough(f):
 		return heardBySender
 	case lostOnTheWayOutToo(f):
 		return noSign // Checks are sent again, so a relay that drops packets may still answer enough of them.
-	case nothingCame(f) && peersAnswered(f) && !answerMayBeAtEdge(f):
+	case nothingCame(f) && peersAnswered(f) && !answerMayBeAtEdge(f) && !mostSpeechGotThrough(f):
 		return answeredPeers
 	case (!f.Outage || f.LossFirst) && f.sender.Queued() && fewPeersDelayed(f):
 		return peersNotDelayed
