@@ -29,7 +29,11 @@ func viewersRelayFailedMeanwhile(f *facts) bool { return f.failedMeanwhile(f.Lin
 
 // lossWasRelays reports whether a failure of the sender's relay, which does not explain the episode,
 // accounts for all that the sender lost, while the viewers lost clearly more.
+// A relay that ignored the sender accounts for it too.
 func (f *facts) lossWasRelays() bool {
+	if relayBookedWhatItIgnored(f) {
+		return true
+	}
 	// This asks nothing: a row about the sender's relay has, if its other rooms matter.
 	rooms := f.further.rooms[f.subject(f.sender.Relay)]
 	if !f.seenFailing(f.sender.Relay) || f.convicts(f.sender.Relay) || f.sender.Queued() {

@@ -126,13 +126,22 @@ func sentInVain(f *facts) bool {
 		return senderUnmoved(f) && !s.FramesFell
 	}
 	// Pauses in speech are no loss, and leave the share short of all.
-	stoppedBarPauses := f.Dark[report.Audio] && !f.LossFirst && f.HarmPercent >= episode.MostPercent
+	stoppedBarPauses := f.Dark[report.Audio] && !f.LossFirst && (f.Dark[report.Video] || f.HarmPercent >= episode.MostPercent)
 	return !s.Queued() && !s.MayBeSilent && (f.HarmPercent >= wholePercent || stoppedBarPauses)
 }
 
 // senderWasIgnored: it sent packets over a working uplink, and they did not come. That clears it though no count of loss is in, which
 // comes only once an outage is over. It also explains why it cut back, as a browser does whose packets are never acknowledged.
 func senderWasIgnored(f *facts) bool { return senderStayedInTouch(f) && sentInVain(f) }
+
+// relayBookedWhatItIgnored: the relay answered the sender's checks at their usual pace, and afterwards counted all the packets of that time as lost.
+// A dead uplink carries no checks either. Only a count of responses shows their pace surely enough to overrule a count of loss.
+func relayBookedWhatItIgnored(f *facts) bool {
+	s := &f.sender
+	nothingAtAll := f.Outage && !f.LossFirst && f.Speech && s.LossPercent >= wholePercent
+	inTouch := s.CountsChecks && s.HeardRelay && senderAnsweredAsUsual(f) && !s.CutOff && !s.Delayed()
+	return nothingAtAll && inTouch
+}
 
 // senderMayHaveBeenIgnored: the same by a few answers, which is all that shows of a short outage or without a count of responses.
 func senderMayHaveBeenIgnored(f *facts) bool {
@@ -157,6 +166,10 @@ var (
 	ruleRelayIgnored = rule{
 		name:     ruleSenderRelay.name,
 		sentence: "Relay {relay}, which {sender} sends through: {audience} got nothing of {whose} {media}, while it went on answering the checks of both ends.",
+	}
+	ruleRelayBookedIt = rule{
+		name:     ruleSenderRelay.name,
+		sentence: "Relay {relay}, which {sender} sends through: {audience} got nothing of {whose} {media}, which it did not take in although it answered all of {sender}'s checks.",
 	}
 	ruleIgnored = rule{
 		name:     ruleDenied.name,

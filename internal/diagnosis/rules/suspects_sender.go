@@ -50,11 +50,11 @@ var uplinkSuspect = suspect{part: sendersUplink, cleared: allOf(otherRoomsSuffer
 
 // A sender's device makes fewer frames or no speech, and loses no packet.
 var encoderSuspect = suspect{part: sendersDevice, cleared: lostMoreThanOneDeviceMakes, marks: []mark{
-	{"frames-never-made", ruleFewerFrames, anyRelay, seen(anyOf(allOf(senderStarved, anyOf(not(senderStrained), senderShortOfCPU)), senderMadeFewFrames), not(senderWasIgnored))},
+	{"frames-never-made", ruleFewerFrames, anyRelay, seen(anyOf(allOf(senderStarved, anyOf(not(senderStrained), senderShortOfCPU)), senderMadeFewFrames), not(senderWasIgnored), not(relayBookedWhatItIgnored))},
 	{"fewer-frames-for-all", ruleFewerFrames, downlink, seen(anyOf(allOf(senderMadeSlideshow, alone),
 		allOf(senderFramesFell, not(bothEndsHeardNothing), anyOf(nobodyGotItWhole, fewGotItWhole), anyOf(senderClean, not(viewersOwnWayFailed)))))},
 	{"slowed-unprompted", ruleSlowSender, localRelay, seen(alone, anyOf(allOf(onlyPictureFroze, fromOwnReports, heldNotLost, senderMadeSomeFewerFrames),
-		allOf(senderSlowedUnprompted, not(senderWasIgnored), anyOf(blamesOneStream, everybodyHit), not(blamedRelayTroubled))))},
+		allOf(senderSlowedUnprompted, not(senderWasIgnored), not(relayBookedWhatItIgnored), anyOf(blamesOneStream, everybodyHit), not(blamedRelayTroubled))))},
 	{"all-that-was-made-came", ruleContested, failedRelay, seen(senderMadeFewerFrames, not(lostInTransit))},
 	{"speech-faded", ruleMaybeSilent, localRelay, seen(anyOf(briefSpeechOnly, allOf(mayBePause, vaguelyPlaced)), senderSentLessSpeech, everybodyHit)},
 	{"sender-stood-still", ruleRanLate, uplink | localRelay, hidden(senderMayHaveStoodStill, everybodyHit)},
@@ -88,7 +88,8 @@ var sendersRelaySuspect = suspect{part: sendersRelay, marks: []mark{
 	{"dropped-only-bursts", ruleBursts, uplink, seen(senderLostOnlyBursts, anyOf(neighbourLostOnlyBursts, sendersRelaysRoomsSuffered))},
 	{"picture-lost-on-the-way-in", ruleSenderTroubled, downlink, seen(bothEndsLostOnlyPicture)},
 	{"answered-and-ignored", ruleIgnored, uplink, seen(senderMayHaveBeenIgnored)},
-	{"only-viewer-and-sender-starved", ruleOnlyViewerHit, audienceLinks, seen(ownTicket, not(personHasOwnEpisode), nobodyGotItWhole, senderMayHaveBeenIgnored, senderBackedOff)},
+	{"only-viewer-and-sender-starved", ruleOnlyViewerHit, audienceLinks, seen(ownTicket, not(personHasOwnEpisode), nobodyGotItWhole, senderMayHaveBeenIgnored,
+		anyOf(senderBackedOff, allOf(senderAtSameRelay, not(oneTrackStopped), peersAnswered)))},
 	{"not-seen-to-work", ruleTwinUplink, uplink, hidden(signOfWorkIsUnsure)},
 	{"peers-not-timed", ruleTwinUplink, uplink, unless(relayHadNoQueue, capShows, not(sendersRelayServedOthers))},
 	{"either-device", ruleEitherDevice, senderSide | localRelay, hidden(senderDisputed, alone, nobodyGotItWhole)},

@@ -32,6 +32,7 @@ var upstream = table{
 		{"senders-relay-lost-both-ways", all{senderLostHeavily, not(sendersRelayServedOthers), not(otherRoomsClearSendersRelay), allLostAsMuchAgain}, blame(sendersRelay), ruleRelayLostTwice},
 	}},
 	{all{everybodyHit}, []row{
+		{"senders-relay-booked-it", all{relayBookedWhatItIgnored, sendersRelayNamed}, blame(sendersRelay), ruleRelayBookedIt},
 		// Only its own relay acknowledges a sender's packets, so a fault further on would not have made it cut back.
 		{"senders-relay-ignored-it", all{senderWasIgnored, senderBackedOff, sendersRelayNamed, viewersStayedInTouch}, blame(sendersRelay), ruleRelayIgnored},
 		{"senders-relay-ignored-call", all{not(fromOwnReports), senderWasIgnored, senderOnSameRelay, not(severalHit), not(oneTrackStopped), viewersStayedInTouch}, blame(sendersRelay), ruleRelayIgnored},

@@ -36,8 +36,8 @@ func (software *Software) speechReported(tr *Track, s Span) Span {
 func (e *encoder) lostOnTheWayIn(s Span, software *Software) (lost int64) {
 	tr := e.track
 	for _, f := range e.faults {
-		counted := f.HitsUplink(tr.Sender) || f.Site == Ingress && f.Effect == Loss && f.Track == tr
-		if !counted || f.felt(tr.Sender) != f.Span || f.Reconnects != nil {
+		takenIn := f.Site == Ingress && f.Who[0] == tr.Sender && (f.Track == tr || f.Track == nil && software.BooksGaps)
+		if !f.HitsUplink(tr.Sender) && !takenIn || f.felt(tr.Sender) != f.Span || f.Reconnects != nil {
 			continue
 		}
 		lag := f.Key.With(keyLag).Between(600, 1900)
