@@ -435,6 +435,15 @@ func (t *SenderStats) Steady(span clock.Span) bool {
 	return t.Reported && t.reacts && !t.BackedOff && span.Length() >= backoffMs
 }
 
+// endedWithin reports whether the session that was sending as a span began made its last report in it. The sender may be nil.
+func (s *Sender) endedWithin(span clock.Span) bool {
+	if s == nil {
+		return false
+	}
+	reports := s.SessionAt(span).Reports
+	return len(reports) > 0 && reports[len(reports)-1].Last.On() && span.Contains(reports[len(reports)-1].At.End)
+}
+
 // StatsOf returns a sender's account of a span of the episode. The sender may be nil.
 func (s *Episode) StatsOf(from *Sender, span clock.Span) SenderStats {
 	if s.whole != nil {
@@ -460,6 +469,10 @@ func (s *Episode) StatsOf(from *Sender, span clock.Span) SenderStats {
 	if s.Coarse {
 		// The loss may lie anywhere in a long report, so only an account of all of it clears the sender.
 		said.Complete = said.Complete && from.ReportedOn(span) && from.ReportedOn(clock.Span{From: span.To - LongMs, To: span.To})
+	}
+	if mayBeOutage := s.HarmPercent >= MostPercent && !s.LossFirst; mayBeOutage && s.Cut && from.endedWithin(span.Widen(0, LongMs)) {
+		// An outage is booked only once it is over, and this sender left first.
+		said.Complete = false
 	}
 	// Loss is a share of the packets sent while it lasted, however vaguely that is placed.
 	said.LossPercent = min(100, said.LossPercent*(span.Length()+2*blur)/max(1, lasted.Length()))

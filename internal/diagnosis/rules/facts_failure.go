@@ -127,7 +127,7 @@ func mayBeLinkBetweenRelays(f *facts) bool {
 
 // lossFitsRelaysFailure: a brief failure of the sender's relay, which other rooms date, accounts for all that the sender lost.
 func lossFitsRelaysFailure(f *facts) bool {
-	if !sendersRelayFailedMeanwhile(f) {
+	if !sendersRelayFailedMeanwhile(f) || failureSparedTheWayIn(f) {
 		return false
 	}
 	rooms := f.otherRoomsOn(f.sender.Relay)

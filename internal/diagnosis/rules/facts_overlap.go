@@ -147,3 +147,15 @@ func sendersViewersLostItFirst(f *facts) bool {
 	}
 	return !own.Empty() && !elsewhere.Empty() && own.From+lingersMs < elsewhere.From && episode.Alike(elsewhere, f.Span)
 }
+
+// failureSparedTheWayIn: the sender's relay had long been failing its other rooms while it passed this sender on whole to another relay.
+// Nothing changed in those rooms as this sender alone began to lose packets, so that is a fault of their own.
+func failureSparedTheWayIn(f *facts) bool {
+	beganInView := senderOnOtherRelay(f) && !f.Midway && !f.HiddenStart && !vaguelyTimed(f)
+	if !beganInView || !senderLostHeavily(f) || senderLostOnlyBursts(f) || neighbourLostAsMuch(f) || sendersLostTogether(f) {
+		return false
+	}
+	rooms := f.severalRoomsOn(f.sender.Relay)
+	failingLong := rooms.Standing == relayvote.Failed && rooms.Failure.From+episode.LongMs < f.Span.From
+	return failingLong && rooms.InStep < 2 && rooms.Alike < 2
+}

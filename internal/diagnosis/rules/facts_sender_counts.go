@@ -107,7 +107,9 @@ func sendersRelaysRoomsSuffered(f *facts) bool {
 
 // senderStayedInTouch: its checks were answered as usual all through an outage, so its uplink carried them.
 func senderStayedInTouch(f *facts) bool {
-	return f.sender.HeardRelay && senderAnsweredAsUsual(f) && outageLeftNoMarkAtSender(f)
+	// Round trips alone change too irregularly to show the pace. A sender who watches nobody hears only the answers, seconds apart.
+	paceShows := f.sender.HeardRelay || f.sender.CountsChecks
+	return paceShows && senderAnsweredAsUsual(f) && outageLeftNoMarkAtSender(f)
 }
 
 // outageLeftNoMarkAtSender: nothing came, and the sender neither lost packets nor gave its relay up.
@@ -137,9 +139,11 @@ func senderWasIgnored(f *facts) bool { return senderStayedInTouch(f) && sentInVa
 // relayBookedWhatItIgnored: the relay answered the sender's checks at their usual pace, and afterwards counted all the packets of that time as lost.
 // A dead uplink carries no checks either. Only a count of responses shows their pace surely enough to overrule a count of loss.
 func relayBookedWhatItIgnored(f *facts) bool {
+	// A browser checks more often when answers go missing, so a link that lets a few packets through may keep up the pace.
+	const totalPercent = 98
 	s := &f.sender
-	nothingAtAll := f.Outage && !f.LossFirst && f.Speech && s.LossPercent >= wholePercent
-	inTouch := s.CountsChecks && s.HeardRelay && senderAnsweredAsUsual(f) && !s.CutOff && !s.Delayed()
+	nothingAtAll := f.Outage && f.Speech && (!f.LossFirst || f.HarmPercent >= totalPercent) && s.LossPercent >= wholePercent
+	inTouch := s.CountsChecks && senderAnsweredAsUsual(f) && !s.CutOff && !s.Delayed()
 	return nothingAtAll && inTouch
 }
 

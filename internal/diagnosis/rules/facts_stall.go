@@ -193,6 +193,8 @@ func (f *facts) lineMoved(person string) truth {
 	switch heard := f.hearing(person); {
 	case f.bothEndsDeaf(), f.Lossy && f.LossFirst, oneTrackStopped(f) && lostForLong(f):
 		return yes // two lines seldom stand still together, and one that does loses nothing and holds all tracks
+	case person == f.From && (senderWasIgnored(f) || relayBookedWhatItIgnored(f)):
+		return yes // it carried their checks
 	case heard == yes, heard == no && person == f.From:
 		return heard
 	}

@@ -143,6 +143,10 @@ func (f *facts) weighRivals() result {
 		if m == nil || accused != encoder && f.found.branch != branchUplinkQueue && f.acquitted(s.part(f)) {
 			continue
 		}
+		// The marks of a relay's failure in its other rooms say nothing of a way in that it is seen to have spared.
+		if s == &nearRelaySuspect && accused == uplink && failureSparedTheWayIn(f) {
+			continue
+		}
 		if doubt.branch == "" {
 			doubt.branch, doubt.rule = m.name, m.rule
 		}
