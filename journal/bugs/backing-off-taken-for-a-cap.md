@@ -16,4 +16,6 @@ An independent test on a real LiveKit server found it. The server dropped 30% of
 
 **Cost.** The three recorded rooms with a lossy server are `inconclusive`, between the uplink and the relay.
 
+**Later.** The first fix cost the verdict on a lossy uplink whose sender cuts back at once, which [matching the counts](../lost-once-or-twice.md) gave back.
+
 **Still open.** With no speech and a picture that resending repairs, a lossy relay can still be taken for the uplink: `TestALossyRelayIsNotTakenForTheUplinkOfAMutedHost`.

@@ -15,4 +15,8 @@ A sentence names only what was lost by those whom it counts.
 **Cost.** None showed. `freezeframe grade --seed 88100 --seeds 8 --final-only` has the same misses among its 25,346 tickets with and without the fix.
 
 **What failed, or is left.** The first version looked only at a downlink that was already blamed. In a call of two, a ticket that ended in the outage still got the uplink. The second also unsettled a line that stood still both ways.
-The viewers who lost Bob still get `sender`, with him as the culprit, and so does his own ticket on only the seconds after his freeze. Their cause is `uplink`, which is the only cause that a sender's line has. `TestATicketOnTheSecondsAfterADeadDownlinkNamesIt` is expected to fail.
+The viewers who lost Bob still get `sender`, with him as the culprit. Their cause is `uplink`, which is the only cause that a sender's line has.
+
+**The seconds after.** A ticket on only the time after Bob's freeze has his audience's loss and not his own, so there was nothing to weigh it against. Judging it again on a wider span would have read reports beyond the verdict's margin.
+His reports show the order without that: he had heard nothing for 6 s while others on his relay still got him, so his uplink and the relay worked. That now names the downlink, in `TestATicketOnTheSecondsAfterADeadDownlinkNamesIt`.
+In `sim-downlink-called-uplink`, 3 s of loss on the way up began just after 14 s on the way down and spoke for both, as the fix above wanted them to overlap. It now allows the lull that joins them.

@@ -1,0 +1,36 @@
+# A sender's count of lost packets was taken for their uplink's
+
+**Found by** recordings of Chromium on mediasoup, by models of publicly reported faults, and then by an independent generator of rooms.
+
+**How it showed.** One listener's bad link got the healthy host blamed, in 4 of 9 real rooms. A relay that stopped reading the host, or dropped every camera's large frames, got the senders blamed, with incidents.
+Several sentences said that the host's account was missing, though it was whole.
+
+**Cause.** The count is the relay's word, and the rules took it for a measurement of the uplink. They took its absence, and the sender's cutting back, in the same way.
+
+| what the relay does | what shows it | the fix |
+| --- | --- | --- |
+| It reports its worst listener's lost speech to the sender | The picture lost nothing, and witnesses got the speech whole | Those witnesses outweigh the count. The old test wanted 50 packets of picture a second and an even rate, and the real rooms had 26 to 39 |
+| It reports lost speech every 5 s | A lone report books speech and little picture | The seconds before it do not count as healthy, and it is read if it comes up to 7 s after the episode |
+| It ignores a sender's packets | The sender's checks are answered as usual through the outage | That clears the uplink, and explains why the sender cut back. With a count of responses it also overrules the gap that the relay books afterwards |
+| It drops the bursts of large frames | The picture loses packets and the speech none | Beside another sender or room in trouble, the relay is a rival. An uplink's shallow buffer does the same, so it is not blamed |
+
+**Gains.** These are tickets of 60 rooms of each kind, or of 8 fleets, from seed 5,800,000. Each row's fix touches only its own kind.
+
+| kind | right, before and after | wrong, before and after |
+| --- | --- | --- |
+| `mirrored-loss` | 254, 298 of 298 | 1, 0 |
+| `slow-counts` | 276, 282 of 312 | 9, 0 |
+| `relay-stops-reading` | 166, 286 of 303 | 109, 8 |
+| `shared-drops-bursts` | 253, 256 of 445 | 54, 5 |
+
+**Tests.** `TestSendersWhoseOwnCountsMislead`, `TestAWholeAccountIsNotCalledMissing`, and the cases `sfu-fec-*`, `model-relay-stops-reading*` and `model-relay-drops-bursts-everywhere`.
+
+**Wrong guesses.**
+
+- I first let clean witnesses outweigh any count if they outnumbered those who were hit. A mild loss leaves most witnesses hit for only a part of the time, so two lucky ones blamed three innocent viewers when `sent.packets` was left out. All who had any trouble now count against them.
+- Answered checks first cleared a sender who counts no loss at all. Checks also get through between brief outages, as in `chromium-sender-blip`, so such a sender needs an outage of 10 s.
+- I required that the sender heard from the relay every 2.5 s. One who watches nobody hears only the answers, which come less often.
+
+**What is left.** Without `responses`, a relay that ignores a sender and books the gap afterwards is taken for the uplink, and so is one that ignores them too briefly for three round trips. That kind then has 77 wrong tickets of 303, where it had 164.
+Changing round trips could overrule the count too. I left that out, since a client whose round trip wavers without being measured would then lose the verdict on every dead uplink.
+If the only viewers are on another relay and the sender does not cut back, the link between the two is blamed, under the viewers' relay.
