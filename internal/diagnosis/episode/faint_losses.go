@@ -187,7 +187,7 @@ func (q *Search) SentLossy() bool {
 	own := q.Senders[q.Person]
 	return own != nil && slices.ContainsFunc(q.watched, func(stream window.Stream) bool {
 		return slices.ContainsFunc(own.accounts, func(a *account.Account) bool {
-			if overflowedIn(a, stream.Track, q.Span) {
+			if failedWhileOn(a, stream.Track, q.Span) {
 				return true
 			}
 			if stream.Kind != report.Audio {
@@ -222,15 +222,38 @@ func lostHeavilyIn(a *account.Account, track string, span clock.Span) bool {
 	return false
 }
 
-// overflowedIn reports whether a track lost packets while the sender waited in a queue. A switch may have left too little of it to find an episode by.
-func overflowedIn(a *account.Account, track string, span clock.Span) bool {
-	way := Link{UsualRTT: leastRTT(a)}
-	return slices.ContainsFunc(a.Reports, func(r account.Placed) bool {
-		t := sentIn(&r, track)
-		way.RTT = count(r.RTT)
-		inSpan := span.Contains(r.At.End) && r.Interval().From >= span.From+feedbackMs+min(int64(r.At.Err), window.Blur)
-		return inSpan && t != nil && count(t.Packets) > 0 && count(t.Lost) >= leastExplainPackets && way.Queued()
-	})
+// failedWhileOn reports whether a sender's uplink plainly failed just after a track was on. A switch may have left too little of it to find an episode by.
+// Either the sender waited in a queue and lost packets, or an outage of the track was booked.
+func failedWhileOn(a *account.Account, track string, span clock.Span) bool {
+	way, onUntil, queuedUntil := Link{UsualRTT: leastRTT(a)}, clock.Always.From, clock.Always.From
+	var lostInQueue int64
+	for i := range a.Reports {
+		r := &a.Reports[i]
+		t := sentIn(r, track)
+		// The first reports may book what was lost before the span.
+		if t == nil || !span.Contains(r.At.End) || r.Interval().From < span.From+feedbackMs+min(int64(r.At.Err), window.Blur) {
+			continue
+		}
+		if isLive(t) {
+			onUntil = r.At.End
+		}
+		if way.RTT = count(r.RTT); way.Queued() {
+			queuedUntil = r.At.End
+		}
+		if r.At.End > onUntil+LongMs+feedbackMs {
+			continue
+		}
+		if r.At.End <= min(onUntil, queuedUntil)+feedbackMs {
+			lostInQueue += sentOf(r, report.Audio).lost + sentOf(r, report.Video).lost
+		} else {
+			lostInQueue = 0
+		}
+		bookedOutage := t.Kind == report.Video && t.Packets.Known() && count(t.Lost) >= max(symptom.OrdinaryAudioPPS, 2*count(t.Packets))
+		if lostInQueue >= leastExplainPackets || bookedOutage {
+			return true
+		}
+	}
+	return false
 }
 
 func lostSpeechIn(a *account.Account, track string, span clock.Span) bool {

@@ -470,8 +470,9 @@ func (s *Episode) StatsOf(from *Sender, span clock.Span) SenderStats {
 		// The loss may lie anywhere in a long report, so only an account of all of it clears the sender.
 		said.Complete = said.Complete && from.ReportedOn(span) && from.ReportedOn(clock.Span{From: span.To - LongMs, To: span.To})
 	}
-	if mayBeOutage := s.HarmPercent >= MostPercent && !s.LossFirst; mayBeOutage && s.Cut && from.endedWithin(span.Widen(0, LongMs)) {
-		// An outage is booked only once it is over, and this sender left first.
+	mayBeOutage, beganToLose := s.HarmPercent >= MostPercent && !s.LossFirst, s.Speech && said.Lost > 0 && !said.LossExplains(s.HarmPercent)
+	if (mayBeOutage || beganToLose) && s.Cut && from.endedWithin(span.Widen(0, LongMs)) {
+		// An outage is booked only once it is over, and lost speech may be some seconds later. This sender left first.
 		said.Complete = false
 	}
 	// Loss is a share of the packets sent while it lasted, however vaguely that is placed.

@@ -6,6 +6,7 @@ import (
 	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/diagnosis/stat"
+	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
 )
 
@@ -125,7 +126,7 @@ func peersLostTouch(f *facts) bool {
 		switch {
 		case 2*episode.Covered(slices.DeleteFunc(silences, clock.Span.Empty)) > asked.Length():
 			deaf.hit++
-		case p.CountsChecks:
+		case slices.ContainsFunc(p.Reports(), func(r account.Placed) bool { return r.UnheardMs.Known() }):
 			deaf.spared++
 		}
 	}
@@ -159,3 +160,6 @@ func failureSparedTheWayIn(f *facts) bool {
 	failingLong := rooms.Standing == relayvote.Failed && rooms.Failure.From+episode.LongMs < f.Span.From
 	return failingLong && rooms.InStep < 2 && rooms.Alike < 2
 }
+
+// joinedMidway: the viewer was not watching just before the episode.
+func joinedMidway(f *facts) bool { return f.Viewer != nil && f.Midway && !f.HiddenStart }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query/offline"
 	"example.com/freezeframe/internal/tools/sim/mix"
 	"example.com/freezeframe/internal/tools/sim/scenario"
@@ -53,6 +54,13 @@ func TestSendersWhoseOwnCountsMislead(t *testing.T) {
 				t.Fatal(err)
 			}
 		})
+	}
+}
+
+// The relay ignores a sender for 9 s and then books the gap, and nobody counts its responses.
+func TestARelayThatBrieflyIgnoresASenderIsNotTakenForTheirUplink(t *testing.T) {
+	if !knownbug.Expect(t, "uplink-loss") {
+		holdWithout(t, "responses", "relay-stops-reading", 8580013)
 	}
 }
 

@@ -85,6 +85,10 @@ func TestSwitchesHideNothingInTheHardestRooms(t *testing.T) {
 	holdWithSwitches(t, kindsOf(t, "uplink-loss")[0], 99, 1)
 	holdWithSwitches(t, kindsOf(t, "uplink-cap")[0], 102, 0)
 	holdWithSwitches(t, kindsOf(t, "sfu-stop")[0], 106, 12)
+	holdWithSwitches(t, kindsOf(t, "uplink-blackout")[0], 123, 2)
+	holdWithSwitches(t, kindsOf(t, "uplink-cap")[0], 125, 0)
+	holdWithSwitches(t, kindsOf(t, "uplink-loss")[0], 158, 1)
+	holdWithSwitches(t, kindsOf(t, "slow-encoder")[0], 173, 11)
 }
 
 // holdWithSwitches judges all of one room's tickets, and returns how many of those with a clear and decidable answer are right.
