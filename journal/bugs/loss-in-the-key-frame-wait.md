@@ -16,4 +16,19 @@
 
 **Cost.** None was seen. Of that property's 6,318 tickets, 6,271 are right where 6,257 were, and the grade of 5,770 tickets on new seeds is the same. A relay that forwards frames before the key frame, to a browser that counts them, would make a long wait look like a slow decoder.
 
-**What failed, or is left.** Counting the frames that a slide show lacks missed a report that holds the fault's end. `TestSwitchesHideNothingInTheHardestRooms` is expected to fail, and has the six rooms of 1,680 that remain. In two, a decoder's stall lies within the margins of two switches, and in `uplink-cap` 102 a sender's fault is missed. In `sfu-stop` 54 and 106 and `uplink-loss` 99 the blame moves.
+**What failed, or is left.** Counting the frames that a slide show lacks missed a report that holds the fault's end. That left six rooms of 1,680, and 200 seeds of each kind showed seven more.
+
+**The rest.** They had five causes, and `TestSwitchesHideNothingInTheHardestRooms` holds ten of the rooms.
+
+| what happened | the fix |
+| --- | --- |
+| The whole loss lay in the margins of two switches | No switch leaves whole frames undecoded, or freezes a picture anew or loses its packets while the sender is in trouble. The verdict is then `inconclusive`, as the margins leave too little to compare with witnesses |
+| The sender's own ticket found nothing, as the relay told of the loss after the track was off | A queue with lost packets, or a booked outage, counts for some seconds after the track was on |
+| The report in which a camera came on had few frames, which passed for a cap and so for the uplink | Such a report is left out of the sender's rates. Nor is an outage that was booked whole a cap |
+| The only witness had the tile hidden, seemed spared, and so cut an outage in two | A booked outage is dated back by its packets, and nobody is spared in it |
+| A hidden tile parted a viewer's own fault from its continuation beneath the sender's | A queue that stood throughout joins them |
+
+For the fourth I first bridged the outage across the sender's mute, which is right, but was not what cut it.
+
+**A meeting's first seconds.** The wait for a first picture was excused in the same way, so a meeting that began in the last 0.4 s of its relay's fault got "No episode". That wait loses no packets, so lost packets with a second of freezes now make the ticket `inconclusive`.
+The first version applied to every resumed stream, and doubted a device that woke from sleep and booked what it had missed.

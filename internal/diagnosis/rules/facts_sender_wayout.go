@@ -100,7 +100,8 @@ func sharesShowNoSecondLoss(f *facts) bool {
 		return true
 	}
 	// Of a heavier loss so little is left that losing as much again would not show in the shares.
-	wouldShow := f.sender.LossPercent <= comparableLossPercent
+	// The sender's share may be a listener's, which is higher than the viewer's own.
+	wouldShow := f.sender.LossPercent <= comparableLossPercent || f.Lossy && !f.Outage && f.HarmPercent < episode.MostPercent
 	ways := f.waysOut()
 	return wouldShow && ways.sampled() > 0 && !ways.mostlyLossy() && (f.sender.HasVoice || !peersShortOfChecks(f))
 }
