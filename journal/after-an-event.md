@@ -1,5 +1,7 @@
 # Summing up an event from windows
 
+This is the design of releases up to 4.0.0. [One reader of loss](one-reader.md) has replaced how it counts lost time.
+
 ## The problem
 
 After a bad event a support lead asks how many watched, how much they lost, to what, and who. The answer must come for a room of a million, whose hour is 3.6 billion reports.

@@ -1,5 +1,91 @@
 # One reader of loss
 
-## A question for a larger machine
+## The problem
 
-Does a summary of a million viewers stay within its 15 s once lanes read reports, and not only windows? A recording in memory cannot tell: it has no blocks to decode, and holds no more than 60,000. One machine of 32 cores can.
+"Was this person hit, and by what" had several answers. A verdict read the person's reports. A room's episodes were judged on its audience's counts by the second, with a jury of tickets for doubtful cases. A summary and `affected.csv` went by the windows' marks, with patches for hidden tabs, reconnections, removed tracks and long reports. Each loss went to the first fault in the list that could have caused it.
+
+[Thirteen disagreements](bugs/pages-against-verdicts.md) had been mended one by one, and a test found eleven more at once. A file listed 34 of 84 people whom another fault had hit. A relay that 8 verdicts blamed was in no list.
+
+## The design
+
+| step | who decides | where |
+| --- | --- | --- |
+| Who may have lost something, and when | In a small room, the reader on everybody. In a large one, the windows, which only nominate | `episode/leads.go`, `timeline/nominate.go` |
+| Which faults the room had | The real tickets of a few people of each **lead**, a group that lost alike on one relay | `rules/jury.go` |
+| What a session lost | The verdicts' reader | `episode/losses.go` |
+| Which fault gets each loss | A contest: the person's own ticket, then a neighbour's, then the briefest fault on the way | `fault/contest.go` |
+
+`timeline.TollQuestion` is the one question for "who was hit in this span". It reads only the sets' intervals of watching and of trouble, so the windows can change behind it.
+
+## Options for the room's faults
+
+| option | |
+| --- | --- |
+| Keep judging the counts, and ask a jury more often | Not built. It was the design that had bred the bugs, and a list could still say what no ticket does |
+| Everybody's ticket | Not built. It is exact, but a ticket costs 2 to 10 ms, and more in a gallery, for each person and fault |
+| **Tickets of a few, until the faults found account for every lead** | Chosen. A listed episode is somebody's verdict by construction, with its sentence and counts |
+
+I expected incidents to suffer, as they are made from the same episodes and a single ticket can be wrong. They did not. On 6 new seeds of every kind (`grade --seed 6100 --seeds 6 --final-only`), the commits before and after had 16 and 14 false incidents of 865, and both missed 28 of 635. The verdicts' scores were the same.
+
+The first version took one juror's word for each lead, and passed all but 18 of 1,100 scenes. What it took to mend those and later ones:
+
+| what showed | change |
+| --- | --- |
+| Where two faults overlap, neighbours' verdicts differ by what their browsers count | Those people are heard one by one, up to 32 for a timeline and 200 more for a summary or a file. They do not move an episode's times, so the pages list the same |
+| A ticket dates its episode by the worse of two faults, and left the first seconds as everybody's own | What the faults leave of a lead is a lead of its own |
+| A sender whose line failed both ways claimed their neighbours' losses of other senders | Such a claim holds only for its juror |
+| A call's two tickets were inconclusive, and it had no episode | A doubt is listed if no viewer is suspected, or if two tickets suspect the same sender or relay |
+| A drained relay's viewers list no track, so no count shows them | A relay whose audience vanishes and is soon back elsewhere is a lead |
+| A relay that fails its viewers one at a time gave no lead, or dozens of episodes | A relay whose median second stands out is a lead, and its bouts are one episode |
+| [An odd juror](bugs/odd-jurors-and-ended-sessions.md) dated a fault, or blamed a healthy relay | They need a second |
+
+## Options for a keynote's lost time
+
+Reading one report takes about 3 µs, and a fault takes some 35 of each viewer. So one outage of a million viewers is 100 s of CPU, and the limit is 15 s.
+
+| option | |
+| --- | --- |
+| Read everybody who is nominated | Done up to a budget of about a second of CPU. A room of 2,000 with two faults took 3.5 s at three times that budget, against 0.04 s before |
+| Keep the marks as an estimate for large rooms | Not built. It keeps the second reader and all its patches |
+| Read a panel by hash, and scale it | Not built. A file must name everybody, and a small provider would have no sample |
+| **Sessions whose windows look alike share a reading** | Chosen. Three of a large class are read, and the others take the middle one, stretched to their own time. Each is then given to a fault by its own relay and tags |
+
+Classes are made in each lane, so an `estimated` summary is the same on every copy, but may differ a little from a replay with other lanes.
+
+**Wrong guess.** I took the reader for the cost. On real nodes, decoding the blocks was twice that, as one session's reports take a page of sixteen. Small classes are scattered over all pages, so they now get a quarter of the budget, and the rest are joined whatever their fault and streams.
+
+## How exact it is
+
+Against reading everybody, in 1,098 rooms of all kinds (`-run OnEveryKind -agree-seed 200 -agree-seeds 6 -v`):
+
+| | sessions hit | time lost | sum of the rooms' errors |
+| --- | --- | --- | --- |
+| everybody read | 25,951 | 478,970 s | |
+| only the nominated | 25,920 | 479,301 s | 0.1% |
+| and shared readings | 25,926 | 480,309 s | 1.1% |
+
+Against the simulator's decoders, with [the earlier trial's command](after-an-event.md#the-outcome) on two seeds:
+
+| | marks | the reader |
+| --- | --- | --- |
+| time lost, against the truth | 5.6% too low | 1.8% too high |
+| a listed person's seconds lost | 1.5 s off | 0.9 s off |
+| of those hit, listed | 6,079 of 6,200 | 6,043 of 6,173 |
+
+Nearly all of the 1.8% is the minute after a crash, which the verdicts count and the truth does not. The truth goes by time alone, so it takes another fault's victims for omissions.
+
+## Cost
+
+COSTS
+
+A timeline of a room with a fault takes a ticket's three or four rounds in a row, where it took one probe. A ticket itself does what it did, and looks up a cached incident for each of its other episodes.
+
+A million viewers were not measured. A lane's work does not depend on the others', so I expect four times the figure for 250,000.
+
+## What was not done
+
+- **Less code.** The aim was 1,800 lines fewer. About 1,450 were deleted and 2,400 added, and the later fixes added more. An audience's counts are still needed for a sender's own ticket, and leads, classes and the contest are new.
+- **A large room's timeline** is still an estimate from the counts, since it has 200 ms. A long step now has its worst second, as far as a budget allows, so it counts too few if different people are hit in different seconds on one relay.
+- **An incident's count** is its verdicts', and not the sum of the contest's decisions. That would need a toll for each judgement of an open incident. So a file can be shorter than the count where two faults overlap.
+- **Chronic relays.** A verdict names one only if its span holds about a minute of the fault, so one person's bouts get different verdicts, and the jury hears only some. In 4 of 10 such scenes, a page put somebody's bout on the other side.
+- **The provisional timeline** that [once differed from its replay](record-4.0.0.md#what-was-not-explained) did not come back in `TestAProvisionalTimelineUnderLoadHasTheEpisodesOfItsReplay`. The code that judged it is gone, and the fault harness now prints both sides' episodes.

@@ -83,13 +83,16 @@ type foreseen struct {
 	people   []string
 	ends     clock.Span
 	accounts scan.Accounts
+	// whole says that they are not projected.
+	whole bool
 	// seconds is for a search for shared episodes, and nil for anything else.
 	seconds *timeline.Seconds
 }
 
 func (f foreseen) Round(q rules.Question) (answer rules.Answer, err error) {
-	// What was foreseen is cut down to what the room's search needs. A juror needs all of their own reports, and of the windows.
-	if forJuror := q.Juror != "" && (q.Windows != nil || slices.Contains(q.People, q.Juror)); forJuror || !f.holds(q.People, q.Ends) {
+	// What a large room's search foresees is cut down to its own needs. A juror needs all of their own reports, and of the windows.
+	forJuror := q.Juror != "" && !f.whole && (q.Windows != nil || slices.Contains(q.People, q.Juror))
+	if forJuror || !f.holds(q.People, q.Ends) {
 		return f.rounds.Round(q)
 	}
 	if q.Windows != nil {
@@ -107,13 +110,28 @@ func (f foreseen) accountsOf(participants []string, ends clock.Span) []account.A
 	var found scan.Accounts
 	for _, a := range f.accounts {
 		if slices.Contains(participants, a.Session.Participant) {
-			a.Rows = slices.DeleteFunc(slices.Clone(a.Rows), func(r account.Row) bool { return !ends.Contains(r.At.End) })
+			a.Rows = rowsEnding(a.Rows, ends)
 			if len(a.Rows) > 0 || a.Session.JoinedAt < ends.To {
 				found = append(found, a)
 			}
 		}
 	}
 	return found.Unpack()
+}
+
+// rowsEnding returns those of some rows that end in a span. It copies them only if they do not follow each other.
+func rowsEnding(rows account.Rows, ends clock.Span) account.Rows {
+	outside := func(r account.Row) bool { return !ends.Contains(r.At.End) }
+	for len(rows) > 0 && outside(rows[0]) {
+		rows = rows[1:]
+	}
+	for len(rows) > 0 && outside(rows[len(rows)-1]) {
+		rows = rows[:len(rows)-1]
+	}
+	if slices.ContainsFunc(rows, outside) {
+		return slices.DeleteFunc(slices.Clone(rows), outside)
+	}
+	return rows
 }
 
 func (f foreseen) windows(q *window.Query) (*window.Answer, error) {

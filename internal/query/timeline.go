@@ -213,7 +213,7 @@ func (v *visit) look(need needs) (*sight, error) {
 		s.census = *answer.Census
 	}
 	if !q.Accounts.Empty() {
-		s.room = foreseen{s.room.rounds, crowd.Stage, q.Accounts, answer.Accounts, timeline.NewSeconds(&q.Cells, series)}
+		s.room = foreseen{rounds: s.room.rounds, people: crowd.Stage, ends: q.Accounts, accounts: answer.Accounts, seconds: timeline.NewSeconds(&q.Cells, series)}
 	}
 	senders := s.Senders()
 	if !crowd.Has(senders) {

@@ -66,39 +66,47 @@ func (v *visit) countEveryone(s *sight) error {
 	if v.grid.Length() == report.DefaultDur && len(s.Senders()) == 0 && len(present)*timeline.DefaultLength <= mostCountedMs/2 {
 		ends.From -= timeline.DefaultLength
 	}
-	s.count, s.named, err = v.headcount(present, nil, ends)
-	if apierr.Is(err, apierr.TooLarge) {
+	count, read, err := v.headcount(present, nil, ends)
+	switch {
+	case apierr.Is(err, apierr.TooLarge):
 		return nil
+	case err != nil:
+		return err
 	}
-	return err
+	s.count, s.named = count, sendersIn(read.accounts)
+	// The jurors' tickets read the same reports. In a gallery they do better to ask again, as they need a twentieth of the others'.
+	if len(s.named) <= account.ProjectedOver {
+		s.room = read
+	}
+	return nil
 }
 
-// headcount reads the people's reports as a verdict would, and also returns the senders whom those name.
+// headcount reads the people's reports as a verdict would, and also returns a room that has those reports.
 // Of some of the people it may be told to read only some sessions.
-func (v *visit) headcount(people []string, sessions map[string][]string, ends clock.Span) (_ *timeline.Headcount, senders []string, _ error) {
+func (v *visit) headcount(people []string, sessions map[string][]string, ends clock.Span) (_ *timeline.Headcount, room foreseen, _ error) {
 	people = slices.Compact(slices.Sorted(slices.Values(people)))
 	answer, err := v.ask(&scan.Question{Accounts: &scan.AccountsQuestion{Participants: people, Ends: ends}, Sessions: sessions})
 	if err != nil {
-		return nil, nil, err
+		return nil, room, err
 	}
-	room, senders := foreseen{rounds: v.ask.projected(""), ends: ends, accounts: answer.Accounts}, sendersIn(answer.Accounts)
+	room = foreseen{rounds: v.ask.projected(""), ends: ends, accounts: answer.Accounts, whole: true}
 	if sessions == nil {
 		room.people = people
 	}
-	sent, err := room.Round(rules.Question{People: senders, Ends: ends, Dispensable: true})
+	sent, err := room.Round(rules.Question{People: sendersIn(answer.Accounts), Ends: ends, Dispensable: true})
 	if err != nil {
-		return nil, nil, err
+		return nil, room, err
 	}
 	reader, count := episode.NewLossReader(sent.Accounts, ends, func() error { return outOfTime(v.ctx) }), timeline.NewHeadcount(v.grid)
 	for _, packed := range answer.Accounts {
 		a := account.Account{Session: packed.Session, Reports: packed.Rows.Unpack()}
 		losses, err := reader.Read(a, v.grid.Span)
 		if err != nil {
-			return nil, nil, err
+			return nil, room, err
 		}
 		count.Add(&a, losses)
 	}
-	return count, senders, nil
+	return count, room, nil
 }
 
 // sendersIn returns, in order, those whose tracks some accounts list. If they are too many, it keeps those who are listed most.

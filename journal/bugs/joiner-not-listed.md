@@ -4,8 +4,8 @@
 
 **How it showed.** A call joined in the last second of a relay's fault. Its viewer's verdict named that relay, and the incident counted 14 viewers, but `affected.csv` had 12.
 
-**Cause.** It was not traced. The list goes by the time lost, which seems to leave out a session's first seconds, and the incident's count does not.
+**Cause.** The list went by the windows' marks, and wanted half a second of them after trimming. The incident's count had no such least time.
 
-**Fix.** There is none, and none was tried.
+**Fix.** The list now comes from [the verdicts' reader](../one-reader.md). What a session loses in its first or last two reports counts whenever a shared fault accounts for it, however little it is.
 
-**Test.** `TestACallThatJoinsAsAFaultEndsIsAmongTheAffected` is expected to fail.
+**Test.** `TestACallThatJoinsAsAFaultEndsIsAmongTheAffected`.

@@ -18,9 +18,12 @@
 
 Seeds up to 1,000 also showed that [cameras which were off counted as lost](cameras-off-count-as-lost.md), and that [a juror could hide a slow encoder](juror-hides-slow-encoder.md). With the last two rows, those made 30 seeds fail.
 
-**Still open.** Eight of the first 1,600 seeds fail, and `TestPagesAgreeWithVerdictsOnTheHardestRandomMeetings` has one or two of each kind.
+**The last eight seeds.** After those fixes, eight of the first 1,600 still failed.
 
-- In 73 and 1471, a sender's uplink and a relay fail together. The list has both, as planted, and the verdicts do not name both.
-- In 1355 they do so too, and the list and the sender's own verdict blame the sender's healthy relay.
-- In 487, 1497 and 1562, two uplinks on one relay fail together. One sender's own verdict names their uplink. The list is `inconclusive`, like all other verdicts.
-- In 461 and 893, all that a mute leaves of a fault is one report, with 0.8 s lost. The windows do not keep how much a report lost, so a summary cannot tell that from a hiccup.
+- In 73 and 1471, a sender's uplink and a relay failed together, and the list named what the verdicts did not.
+- In 487, 1497 and 1562, one sender's own verdict named their uplink, and the list was `inconclusive`.
+- In 461 and 893, all that a mute left of a fault was one report, which the windows could not tell from a hiccup.
+- In 1355, the list and the sender's own verdict blamed the sender's healthy relay.
+
+Eleven scripted scenes then showed more of the same kind. Each fix so far had taught one page to guess what the verdicts' reader would say, so [the design was changed](../one-reader.md), and the pages now ask that reader.
+That mended all but 1355, which was a wrong verdict and was mended in the rules. They are in `TestPagesAgreeWithVerdictsOnTheHardestRandomMeetings`.

@@ -108,7 +108,8 @@ type nominee struct {
 // costOf is about how many seconds of tracks it takes to read a nomination.
 func (n *nominator) costOf(who nominee) int64 {
 	a := &n.attendees[who.slot]
-	return int64(max(1, bits.OnesCount64(uint64(a.visits[0].streams|who.streams)))) * n.ends(a, who.nomination).Length() / second
+	const reportTracks = 4 // what a report costs beside its tracks
+	return int64(reportTracks+bits.OnesCount64(uint64(a.visits[0].streams|who.streams))) * n.ends(a, who.nomination).Length() / second
 }
 
 // chooseReadings gives each nomination a reading, and returns those that must be made. Shared says that some serve others too.

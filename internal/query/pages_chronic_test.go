@@ -1,0 +1,17 @@
+package query_test
+
+import (
+	"testing"
+
+	"example.com/freezeframe/internal/lib/knownbug"
+	"example.com/freezeframe/internal/tools/sim/scenario"
+)
+
+// A relay fails its viewers one at a time. Some of their bouts get the relay and some their own downlink, and the jury hears only a few.
+func TestEachBoutOfAChronicRelayIsListedOnTheSideThatItsVerdictGives(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expect(t, "and has no episode of their own") {
+		return
+	}
+	checkScenario(t, orPanic(scenario.Select("relay-chronic-in-one-room"))[0].Build(4, scenario.Options{Rooms: scenario.MinRooms}))
+}
