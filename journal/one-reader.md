@@ -76,7 +76,20 @@ Nearly all of the 1.8% is the minute after a crash, which the verdicts count and
 
 ## Cost
 
-COSTS
+These are seconds of CPU on three local nodes together, on a machine with a load of about 100, so they vary by half. The two builds took turns on the same data from `freezeframe bench`. Each range is of six to nine requests, the first after a restart.
+
+| room | page | before | after |
+| --- | --- | --- | --- |
+| 60,000 for 10 minutes, 6 faults | summary | 0.9 to 2.4 | 2.2 to 4.7 |
+| | five minutes' timeline | 0.11 to 0.30 | 0.09 to 0.24 |
+| | `affected.csv` | 0.3 to 0.6 | 0.7 to 2.7 |
+| 15,000 for an hour, 48 faults | summary | 3.3 to 6.7 | 9 to 15 |
+| 250,000 for 154 s, 1 fault, before the classes had a budget | summary | 1.4 to 2.8 | 3.6 to 6.7 |
+| | timeline | 0.25 to 0.58 | 0.38 to 0.74 |
+
+The hour's summary waited 4 to 7 s, where it had waited 2 to 3. One lane is one thread, so four hours of such a keynote will now be refused, and must be asked in parts.
+
+Small rooms with many faults pay for their tickets. A class of 25 with 148 faults in 50 minutes took 1.1 s for its summary before, and 5.0 s at first, of which the episodes were nearly all. Serving the jurors from the reports that the headcount had read took the episodes from 5.3 s to 1.9 s, and the summary to 4.5 s, in one run each.
 
 A timeline of a room with a fault takes a ticket's three or four rounds in a row, where it took one probe. A ticket itself does what it did, and looks up a cached incident for each of its other episodes.
 
