@@ -142,7 +142,8 @@ func countedTimeline(t *testing.T, rooms *offline.Rooms, step int64) (*timeline.
 }
 
 func TestATimelineTakesOneRoundAndThoseOfATicketOnEachRelay(t *testing.T) {
-	const relays, ticket = 2, 3
+	// The headcount has read the reports that the tickets need, which leaves their probes.
+	const relays, ticket = 2, 1
 	for _, c := range []struct {
 		name     string
 		talk     talk
@@ -152,7 +153,7 @@ func TestATimelineTakesOneRoundAndThoseOfATicketOnEachRelay(t *testing.T) {
 	}{
 		{"calm", talk{}, 1000, 0, 1},
 		{"with a shared episode", talk{hostOutage}, 1000, 1, 1 + relays*ticket},
-		{"in long steps, which bring no sender's reports", talk{hostOutage}, 10_000, 1, 1 + relays*(ticket+1)},
+		{"in long steps", talk{hostOutage}, 10_000, 1, 1 + relays*ticket},
 	} {
 		got, rounds := countedTimeline(t, c.talk.rooms(t), c.step)
 		if len(got.Episodes) != c.episodes || len(got.Senders) != 1 || rounds != c.rounds {
