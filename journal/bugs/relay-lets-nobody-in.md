@@ -28,5 +28,4 @@ I also convicted for seven people in three rooms. One company behind its firewal
 
 - A relay's only newcomer leaves the reports of a firewall, as `TestRareFaultsHaveTheReportsOfCommonOnes` shows.
 - A client that gives no `connection` casts no such vote, and nor do reports that were saved before cluster version 7. The verdict is then `not-connected`.
-- A sender whose handshake fails, and whose client gives no `connection`, still gets their uplink blamed.
 - A host who is thrown out and never comes back has left, as far as their viewers' verdicts go. A gap of about 2 s in which the tracks linger can pass for a switch.

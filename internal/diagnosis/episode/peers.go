@@ -187,7 +187,10 @@ func staysDown(reports []account.Placed) bool {
 func AnsweredInVain(a *account.Account, span clock.Span) bool {
 	answers := 0
 	for i := 1; i < len(a.Reports); i++ {
-		if r := &a.Reports[i]; span.Contains(r.At.End) && wasAnswered(&a.Reports[i-1], r) && staysDown(a.Reports[i:]) {
+		r := &a.Reports[i]
+		// A client that does not give the state of its connection shows it by sending nothing of what it encodes.
+		down := staysDown(a.Reports[i:]) || r.Connection == 0 && gaveUpOnRelay(r)
+		if down && span.Contains(r.At.End) && wasAnswered(&a.Reports[i-1], r) {
 			answers++
 		}
 	}

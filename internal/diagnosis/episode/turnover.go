@@ -22,7 +22,7 @@ func (q *Search) Throughout(g *Group, span clock.Span) *Group {
 type Turnover struct {
 	// Hit had trouble at some time, and Spared had none.
 	Hit, Spared int
-	// AtOnce says that most of those who were hit were so at one time, as by one fault of their sender's.
+	// AtOnce says that several, and most of those who were hit, were so at one time, as by a fault of their sender's. The counts then say nothing of turns.
 	AtOnce bool
 }
 
@@ -40,7 +40,8 @@ func TurnoverOn(relay string, answer *window.ProbeAnswer) (most Turnover) {
 			most = t
 		}
 	}
-	most.AtOnce = 2*int(slices.Max(answer.Near[:])) > most.Hit
+	together := int(slices.Max(answer.Near[:]))
+	most.AtOnce = together >= Several && 3*together > 2*most.Hit
 	return most
 }
 

@@ -30,12 +30,13 @@ func mayBeChronic(votes *relayvote.Table) bool {
 func BorneOut(c *relayvote.Chronic, jury []episode.Turnover) bool {
 	const leastPercent, mostPercent, nearlyPercent = 55, 66, 80
 	var hit, all int
-	atOnce := false
 	for _, t := range jury {
-		hit, all, atOnce = hit+t.Hit, all+t.Hit+t.Spared, atOnce || t.AtOnce
+		if !t.AtOnce {
+			hit, all = hit+t.Hit, all+t.Hit+t.Spared
+		}
 	}
 	percent := stat.Percent(hit, all)
-	if c.RoomsHit < relayvote.LeastChronicRooms && (all < leastInTurn || percent < mostPercent || atOnce) {
+	if c.RoomsHit < relayvote.LeastChronicRooms && (all < leastInTurn || percent < mostPercent) {
 		return false
 	}
 	c.Affected = c.Compared * hit / max(1, all)

@@ -8,6 +8,7 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lib/knownbug"
 )
 
 // For some of these kinds the truth lets a verdict be inconclusive. With several rooms on the relay, most must name it all the same.
@@ -87,15 +88,25 @@ func TestLinesThatFailInTurnConvictNoRelay(t *testing.T) {
 	}
 }
 
+// It has most of a relay of three rooms, and by chance few people on the others. See journal/chronic-relay.md.
+func TestAProviderThatFailsMostOfARelayInTurnIsNotTakenForIt(t *testing.T) {
+	if !knownbug.Expect(t, "relay-chronic") {
+		holdOneRoom(t, "provider-chronic-fills-relay", 9310007, 4)
+	}
+}
+
 func TestASenderWhoseHandshakeFailsIsNotBlamedForTheirUplink(t *testing.T) {
 	t.Parallel()
-	held := holdTrial(t, kindsOf(t, "handshake-fails")[0], 1)
-	if !slices.ContainsFunc(held.answers, func(a answer) bool { return a.Branch == "sender-was-answered" }) {
-		t.Error("no ticket is on a sender whose checks were answered")
-	}
-	for _, a := range held.answers {
-		if a.Side == verdict.Sender {
-			t.Error(&a)
+	// On the second seed, the sender's client does not give the state of its connection.
+	for _, seed := range []uint64{1, 9310000} {
+		held := holdTrial(t, kindsOf(t, "handshake-fails")[0], seed)
+		if !slices.ContainsFunc(held.answers, func(a answer) bool { return a.Branch == "sender-was-answered" }) {
+			t.Errorf("on seed %d, no ticket is on a sender whose checks were answered", seed)
+		}
+		for _, a := range held.answers {
+			if a.Side == verdict.Sender {
+				t.Error(&a)
+			}
 		}
 	}
 }
