@@ -11,6 +11,7 @@ import (
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/report"
 )
 
 // Survey reads each relay's own rooms, and then the other relays' totals for those that are chronic.
@@ -103,23 +104,37 @@ func (q *inquest) turnovers(ctx context.Context, relay string, votes *relayVotes
 		if !named || len(room.Within(during).Counts) < relayvote.PeriodSeconds || len(jury) == chronicJury {
 			continue
 		}
-		h, err := q.hearSlice(ctx, id, during.Span())
-		if apierr.Is(err, apierr.UnknownRoom) {
-			continue
-		}
-		if err != nil {
+		turnover, err := q.turnoverIn(ctx, id, relay, during.Span())
+		if err != nil && !apierr.Is(err, apierr.UnknownRoom) {
 			return nil, q.forgive(err)
 		}
-		probe := episode.TurnoverProbe(relay, h.span, episode.Reads(h.span))
-		answer, err := h.ask(ctx, &scan.Question{Windows: &window.Query{Probes: []window.Probe{probe}}})
-		if err != nil {
-			return nil, q.forgive(err)
-		}
-		if q.restOn(h); answer.Windows != nil {
-			jury = append(jury, episode.TurnoverOn(relay, answer.Windows.Probes[0].Spelled()))
-		}
+		jury = append(jury, turnover)
 	}
 	return jury, nil
+}
+
+// turnoverIn asks one room. A first probe finds the sender whom most took in. The second is on that sender's picture,
+// which has no pauses that pass for a loss. Only a probe that names a stream counts how many lost it at once.
+func (q *inquest) turnoverIn(ctx context.Context, room, relay string, span clock.Span) (episode.Turnover, error) {
+	h, err := q.hearSlice(ctx, room, span)
+	if err != nil {
+		return episode.Turnover{}, err
+	}
+	defer q.restOn(h)
+	probe := episode.TurnoverProbe(relay, span, episode.Reads(span))
+	ask := func(named string) (episode.Turnover, error) {
+		answer, err := h.ask(ctx, &scan.Question{Windows: &window.Query{Probes: []window.Probe{probe}}})
+		if err != nil || answer.Windows == nil {
+			return episode.Turnover{}, err
+		}
+		return episode.TurnoverOn(relay, named, answer.Windows.Probes[0].Spelled()), nil
+	}
+	turnover, err := ask("")
+	if err != nil || turnover.Hit == 0 {
+		return turnover, err
+	}
+	probe.Streams = []window.Probed{{Stream: window.Stream{From: turnover.From, Kind: report.Video}, Lost: true}}
+	return ask(turnover.From)
 }
 
 // chronicOver looks for a chronic stretch that takes in a slice, and ends up to so many ms after it.

@@ -20,14 +20,17 @@ func (q *Search) Throughout(g *Group, span clock.Span) *Group {
 
 // Turnover is how a room's viewers on one relay fared in a long probe.
 type Turnover struct {
+	// From is the sender by whom they are counted.
+	From string
 	// Hit had trouble at some time, and Spared had none.
 	Hit, Spared int
 	// AtOnce says that several, and most of those who were hit, were so at one time, as by a fault of their sender's. The counts then say nothing of turns.
 	AtOnce bool
 }
 
-// TurnoverOn counts the viewers on a probe's relay, by the sender whom most of them took in.
-func TurnoverOn(relay string, answer *window.ProbeAnswer) (most Turnover) {
+// TurnoverOn counts the viewers on a probe's relay, by a sender whom the probe names or, if none took in that one, by the sender whom most did.
+// Of any other sender, a pause in speech can pass for a loss.
+func TurnoverOn(relay, named string, answer *window.ProbeAnswer) (most Turnover) {
 	bySender := map[string]Turnover{}
 	for _, o := range answer.Outcomes {
 		if o.Relay != relay {
@@ -37,8 +40,11 @@ func TurnoverOn(relay string, answer *window.ProbeAnswer) (most Turnover) {
 		t.Hit += fates[window.Partly] + fates[window.Later] + fates[window.Already] + fates[window.Together]
 		t.Spared += fates[window.Clean] + fates[window.Grazed]
 		if bySender[o.From] = t; t.Hit+t.Spared > most.Hit+most.Spared {
-			most = t
+			most, most.From = t, o.From
 		}
+	}
+	if t := bySender[named]; t.Hit+t.Spared > 0 {
+		most, most.From = t, named
 	}
 	together := int(slices.Max(answer.Near[:]))
 	most.AtOnce = together >= Several && 3*together > 2*most.Hit

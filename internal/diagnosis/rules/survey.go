@@ -193,7 +193,7 @@ func (f *chronicFinding) ownTrouble() (bouts int, percent int64) {
 
 // hitInTurn is whether the trouble is everybody's on the relay, and not always the same few people's.
 func (f *chronicFinding) hitInTurn() truth {
-	turnover := episode.TurnoverOn(f.facts.Link.Relay, f.throughout.Answer)
+	turnover := episode.TurnoverOn(f.facts.Link.Relay, f.facts.From, f.throughout.Answer)
 	peers := votes{turnover.Hit, turnover.Spared}
 	witnesses := peers.hit + peers.spared
 	if f.RoomsHit < relayvote.LeastChronicRooms {
