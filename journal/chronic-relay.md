@@ -42,6 +42,8 @@ All figures count wrong verdicts, unless they say otherwise. The second generato
 | The second generator then put one bad line in each room | | 129 wrong and 20 false incidents. A local provider gave 74 and 13 |
 | The probe in rooms of any size, and the test of even shares | 0 and 9 wrong | its chronic relay fell from 150 right to 140 |
 | The probe for incidents too | no false incident in either | 2 of its 14 incidents are missed, as before |
+| No room that was hit at once, and counts on the sender's picture | a relay that withholds silence no longer makes everybody seem hit, which had given a false incident | none seen |
+| A cohort's fault in the stretch leaves a doubt | the local provider: LOCAL | none seen |
 
 GRADES
 
@@ -53,7 +55,7 @@ GRADES
 
 ## What is left
 
-- If nearly all of one relay's people have bad lines and nobody else has, the reports are those of a chronic relay. `TestRareFaultsHaveTheReportsOfCommonOnes` shows the twins. A provider that has about half of a few rooms can come close to that by chance. Tags are not read here, and would tell.
+- If nearly all of one relay's people have bad lines and nobody else has, the reports are those of a chronic relay. `TestRareFaultsHaveTheReportsOfCommonOnes` shows the twins. A provider that has about half of a few rooms can come close to that by chance. Tags tell only if the search for cohorts finds that provider, and it looks for people who are hit together.
 - A viewer's own short fault on a chronic relay is taken for one of its bouts.
 - The first minute of such a fault is still put on the viewers, if the ticket's span ends there.
 - A host who only sends is told of no episode, as no single bout hits their audience.

@@ -57,9 +57,14 @@ func (o *others) compareRates(relay string, c *relayvote.Chronic) relayvote.Cont
 		return relayvote.Uncontrolled // the rooms that are out of reach may have had the same trouble
 	}
 	stretch := stretchOf(relay, c)
-	return heedChanges(o, stretch, totalsOver(stretch), func(_ relayvote.Question, _ relayvote.Seconds, totals []relayvote.Tally) relayvote.Control {
+	control := heedChanges(o, stretch, totalsOver(stretch), func(_ relayvote.Question, _ relayvote.Seconds, totals []relayvote.Tally) relayvote.Control {
 		return c.CompareRates(relay, totals)
 	})
+	// The victims' tags may show a provider. An incident needs no such doubt, as it asks several rooms who was hit.
+	if control == relayvote.Confined && o.room != "" && o.heedCohorts(stretch, control).OthersHit() {
+		return relayvote.Echoed
+	}
+	return control
 }
 
 // chronicParts returns the part of a chronic fault in a relay's slice, if there is one.

@@ -176,7 +176,10 @@ func wasAnswered(before, r *account.Placed) bool {
 func staysDown(reports []account.Placed) bool {
 	const handshakeMs = 5000
 	for i := range reports {
-		if r := &reports[i]; r.Connection <= report.Connected || r.At.End > reports[0].At.End+handshakeMs {
+		switch r := &reports[i]; {
+		case i > 0 && r.Last.On():
+			return r.Connection != report.Connected // they gave up, and their last report may say nothing of it
+		case r.Connection <= report.Connected, r.At.End > reports[0].At.End+handshakeMs:
 			return r.Connection > report.Connected
 		}
 	}
