@@ -180,12 +180,7 @@ func (t *trial) addPairs(c *causes, accused float64) {
 	if len(t.others) < 2 {
 		return
 	}
-	worst := 0
-	for i, e := range t.others {
-		if e[overlapping].share() > t.others[worst][overlapping].share() {
-			worst = i
-		}
-	}
+	worst := t.worst()
 	second := &t.witnesses[worst]
 	failed := pairWeight * (chanceAlong*second.failedAlong + chanceApart*ownFault(second.echo[overlapping])) / t.relays
 	for level, chance := range t.spillLevels(func(e *echo) bool { return e == &t.others[worst] }) {

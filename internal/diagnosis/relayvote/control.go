@@ -135,7 +135,7 @@ func compareTotals(q Question, reads Seconds, totals []Tally) Control {
 	// Troubled clients report first, and what a relay spills over then looks like the few whom a provider has beside a relay that it fills.
 	tooSoon := !q.Gathering.Empty() && s.own.share() > 2*s.elsewhere(overlapping).share()
 	switch {
-	case provider >= acquitChance && !tooSoon && s.hasStrangers():
+	case provider >= acquitChance && !tooSoon && s.hasStrangers() && !s.mayBeAPair():
 		return Widespread
 	case s.sparedNobody() && provider < likelyChance:
 		return Confined
@@ -149,6 +149,19 @@ func compareTotals(q Question, reads Seconds, totals []Tally) Control {
 func (s *survey) hasStrangers() bool {
 	hasSeveral := func(e echo) bool { return e[overlapping].rooms > 1 }
 	return s.elsewhere(overlapping).rooms >= leastPooledRooms || slices.ContainsFunc(s.others, hasSeveral)
+}
+
+// mayBeAPair reports whether the accused relay and one other each lost most of their people, and the rest half as many, mostly in whole rooms.
+// Two relays that fail together are rare, but each time they would have all their victims' own lines blamed.
+func (s *survey) mayBeAPair() bool {
+	if len(s.others) < 2 {
+		return false
+	}
+	const half, wholeOneIn = 0.5, 4
+	worst, all := s.others[s.worst()][overlapping], s.elsewhere(overlapping)
+	rest := toll{all.rooms - worst.rooms, all.whole - worst.whole, all.singled - worst.singled}
+	lesser := min(s.own.share(), worst.share())
+	return lesser >= half && 2*rest.share() <= lesser && wholeOneIn*rest.singled < rest.troubled()
 }
 
 // sparedNobody reports whether no more of the accused relay's people were spared than reports that straddle a second give.

@@ -32,6 +32,8 @@ const (
 	outlastSeconds = 5.0
 	// A step is measured in fewer seconds than the trouble itself, so a rise of up to stepSlack times as much has all stepped there.
 	stepSlack = 1.7
+	// Trouble that has grown overtaking times, and by one room more, has a second cause.
+	overtaking = 1.4
 	// The trouble of a steady fault changes by up to steadyChange of itself in an average second, its edges included.
 	steadyChange = 0.2
 	// With flickerChange it only comes and goes.
@@ -233,7 +235,13 @@ func (s series) outlasting(edges []edge) toll {
 	if len(edges) < 2 {
 		return toll{}
 	}
-	before, after := s.median(edges[0].at-staggerSeconds-stepSeconds, stepSeconds), s.median(edges[1].at+staggerSeconds+1, stepSeconds)
+	// A fault that comes and goes is there on both sides too, but with a calm second between.
+	calmest := func(first, next int) toll {
+		some := s.sorted(max(0, first), min(next, len(s)))
+		return some[:min(1, len(some))].mean()
+	}
+	const beyond = staggerSeconds + edgeSeconds
+	before, after := calmest(edges[0].at-beyond, edges[0].at), calmest(edges[1].at+1, edges[1].at+1+beyond)
 	return toll{before.rooms, min(before.whole, after.whole), min(before.singled, after.singled)}
 }
 
@@ -243,16 +251,37 @@ func (s series) echoOf(rise toll, edges []edge) echo {
 	if rise.troubled() == 0 {
 		return e
 	}
+	// A heavier fault that began meanwhile hides the end of this one, and is in the rise too. Only the start then tells.
+	slack := stepSlack
+	if len(edges) == 2 && s.isOvertaken(edges[0], edges[1]) {
+		edges, slack = edges[:1], 1
+	}
 	for when, within := range [...]int{together: 0, staggered: staggerSeconds} {
 		for _, at := range edges {
 			// The step has the parts of this fault alone, where the rise may have those of another that came later.
 			step := s.stepNear(at, within)
-			if stepSlack*step.troubled() < rise.troubled() && step.troubled() < e[when].troubled() {
+			if slack*step.troubled() < rise.troubled() && step.troubled() < e[when].troubled() {
 				e[when] = toll{rise.rooms, step.whole, step.singled}
 			}
 		}
 	}
 	return e
+}
+
+// isOvertaken reports whether the trouble after an end is far more than it was after the start.
+func (s series) isOvertaken(start, end edge) bool {
+	atFirst, after := s.median(start.at+1, start.depth), s.median(end.at+1, stepSeconds)
+	return after.troubled() >= overtaking*atFirst.troubled()+1
+}
+
+// worst returns the index of the other relay that was hit hardest.
+func (s *survey) worst() (worst int) {
+	for i, e := range s.others {
+		if e[overlapping].share() > s.others[worst][overlapping].share() {
+			worst = i
+		}
+	}
+	return worst
 }
 
 // elsewhere adds up the other relays' tolls by one timing.

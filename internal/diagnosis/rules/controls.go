@@ -33,9 +33,9 @@ func (f *facts) askControls(r result) {
 
 // leavesDoubt reports whether this room or the relay's others show what a provider's fault would leave too.
 func (f *facts) leavesDoubt(relay string, r result) bool {
-	if f.restsOnAFewSenders(relay, r) {
-		// Their viewers are no witnesses of why they were lost, however many those are.
-		return needsControl(f.roomsOn(relay))
+	// Viewers are no witnesses of why a few senders were lost, however many those are.
+	if f.restsOnAFewSenders(relay, r) && needsControl(f.roomsOn(relay)) {
+		return true
 	}
 	asked := r.Side == verdict.Relay || f.further.rooms[f.subject(relay)] != nil
 	return asked && needsControl(f.otherRoomsOn(relay)) || f.cohortFits(relay, r)
