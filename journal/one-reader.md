@@ -90,10 +90,15 @@ These are seconds of CPU on three local nodes together, on a machine with a load
 The hour's summary waited 4 to 7 s, where it had waited 2 to 3. One lane is one thread, so four hours of such a keynote will now be refused, and must be asked in parts.
 
 Small rooms with many faults pay for their tickets. A class of 25 with 148 faults in 50 minutes took 1.1 s for its summary before, and 5.0 s at first, of which the episodes were nearly all. Serving the jurors from the reports that the headcount had read took the episodes from 5.3 s to 1.9 s, and the summary to 4.5 s, in one run each.
+A hall of 350 with 36 faults in 15 minutes takes 1.3 s for its summary and 2 s for its timeline. Its summary took 0.9 s before. Before that last change, a gallery of 49 took 3.8 s for its summary against 0.8 s, and a call of six 0.85 s for its episodes against 0.17 s. The change does not apply to galleries.
 
-A timeline of a room with a fault takes a ticket's three or four rounds in a row, where it took one probe. A ticket itself does what it did, and looks up a cached incident for each of its other episodes.
+A large room's timeline with a fault takes a ticket's three or four rounds in a row, where it took one probe. A ticket itself does what it did, and looks up a cached incident for each of its other episodes.
 
 A million viewers were not measured. A lane's work does not depend on the others', so I expect four times the figure for 250,000.
+
+## Missing reports on a row
+
+A report that has not come names no relay, so a timeline had only the room's count, and drew a silent relay as healthy. A lane could look up each owing session's last relay, but a keynote's timeline reads no intervals, and all of its sessions owe their last seconds. So the asker puts the room's count to the rows whose audience fell as it rose, and shares the rest among all. That takes no round. Like `expected`, it depends on when one asks, which the fault harness took for 206 wrong timelines until it left the field out.
 
 ## What was not done
 
@@ -101,4 +106,5 @@ A million viewers were not measured. A lane's work does not depend on the others
 - **A large room's timeline** is still an estimate from the counts, since it has 200 ms. A long step now has its worst second, as far as a budget allows, so it counts too few if different people are hit in different seconds on one relay.
 - **An incident's count** is its verdicts', and not the sum of the contest's decisions. That would need a toll for each judgement of an open incident. So a file can be shorter than the count where two faults overlap.
 - **Chronic relays.** A verdict names one only if its span holds about a minute of the fault, so one person's bouts get different verdicts, and the jury hears only some. In 4 of 10 such scenes, a page put somebody's bout on the other side.
+- **A large room beside a crash.** While a sender's app is dead, a moment can count everybody as hit where the timeline does not, and a 30 s timeline can list a fault as another side than the list does. Each was seen in one scripted room of 400, and has no test.
 - **The provisional timeline** that [once differed from its replay](record-4.0.0.md#what-was-not-explained) did not come back in `TestAProvisionalTimelineUnderLoadHasTheEpisodesOfItsReplay`. The code that judged it is gone, and the fault harness now prints both sides' episodes.
