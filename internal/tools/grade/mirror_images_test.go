@@ -1,0 +1,66 @@
+package grade
+
+import (
+	"testing"
+
+	"example.com/freezeframe/internal/lib/knownbug"
+)
+
+// These rooms are from a second model of getStats(). Each label says what happened, and journal/bugs/mirror-images.md how they were found.
+
+// All who are ever hit share a tag, and nobody else on the relay has it.
+func TestAProviderWhosePeopleAreHitInTurnIsNotTakenForTheirRelay(t *testing.T) {
+	t.Parallel()
+	if !knownbug.Expect(t, "hit like that again and again") {
+		holdCase(t, "testdata/misjudged/provider-in-bouts")
+	}
+}
+
+// The viewer's loss begins 7 s before the provider's, and ends 22 s before it.
+func TestARelayThatFailsJustBeforeAProviderIsNotTakenForIt(t *testing.T) {
+	t.Parallel()
+	if !knownbug.Expect(t, "probably their internet provider") {
+		holdCase(t, "testdata/misjudged/relay-before-provider")
+	}
+}
+
+// It has most hosts too, so it spares hardly anybody in their rooms.
+func TestAProviderThatTakesWholeSmallRoomsIsNotTakenForTheirRelay(t *testing.T) {
+	t.Parallel()
+	if !knownbug.Expect(t, "other rooms on A were hit") {
+		holdCase(t, "testdata/misjudged/provider-has-small-rooms")
+	}
+}
+
+func TestAnOfficeThatIsAllButOneViewerIsNotTakenForItsRelay(t *testing.T) {
+	t.Parallel()
+	if !knownbug.Expect(t, "Relay A: 6 of 7 viewers") {
+		holdCase(t, "testdata/misjudged/office-spares-one")
+	}
+}
+
+func TestALossyUplinkBesideALossyViewerIsNotTakenForTheirRelay(t *testing.T) {
+	t.Parallel()
+	if !knownbug.Expect(t, "Relay A: 2 of 2 viewers") {
+		holdCase(t, "testdata/misjudged/uplink-and-lossy-viewer")
+	}
+}
+
+func TestAnOnlyViewersBriefLossIsNotTakenForTheSendersUplink(t *testing.T) {
+	t.Parallel()
+	if !knownbug.Expect(t, "Host's uplink") {
+		holdCase(t, "testdata/misjudged/brief-mirrored-loss")
+	}
+}
+
+func TestAViewerNoticesAHostWhoIsBrieflyThrownOut(t *testing.T) {
+	t.Parallel()
+	if !knownbug.Expect(t, "No episode") {
+		holdCase(t, "testdata/misjudged/briefly-thrown-out")
+	}
+}
+
+func TestABriefFailedHandshakeIsNotTakenForADownlink(t *testing.T) {
+	t.Parallel()
+	holdCase(t, "testdata/misjudged/brief-failed-handshake")
+}
