@@ -105,6 +105,6 @@ A report that has not come names no relay, so a timeline had only the room's cou
 - **Less code.** The aim was 1,800 lines fewer. About 1,450 were deleted and 2,400 added, and the later fixes added more. An audience's counts are still needed for a sender's own ticket, and leads, classes and the contest are new.
 - **A large room's timeline** is still an estimate from the counts, since it has 200 ms. A long step now has its worst second, as far as a budget allows, so it counts too few if different people are hit in different seconds on one relay.
 - **An incident's count** is its verdicts', and not the sum of the contest's decisions. That would need a toll for each judgement of an open incident. So a file can be shorter than the count where two faults overlap.
-- **Chronic relays.** A verdict names one only if its span holds about a minute of the fault, so one person's bouts get different verdicts, and the jury hears only some. In 4 of 10 such scenes, a page put somebody's bout on the other side.
+- **Chronic relays.** A verdict names one only if its span holds about a minute of the fault, so one person's bouts get different verdicts, and the jury hears only some. In 5 of 16 such scenes, a list lacked somebody's bout or differed from the timeline's.
 - **A large room beside a crash.** While a sender's app is dead, a moment can count everybody as hit where the timeline does not, and a 30 s timeline can list a fault as another side than the list does. Each was seen in one scripted room of 400, and has no test.
 - **The provisional timeline** that [once differed from its replay](record-4.0.0.md#what-was-not-explained) did not come back in `TestAProvisionalTimelineUnderLoadHasTheEpisodesOfItsReplay`. The code that judged it is gone, and the fault harness now prints both sides' episodes.

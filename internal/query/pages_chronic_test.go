@@ -10,8 +10,10 @@ import (
 // A relay fails its viewers one at a time. Some of their bouts get the relay and some their own downlink, and the jury hears only a few.
 func TestEachBoutOfAChronicRelayIsListedOnTheSideThatItsVerdictGives(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expect(t, "and has no episode of their own") {
+	if knownbug.Expect(t, "list lacks what") {
 		return
 	}
-	checkScenario(t, orPanic(scenario.Select("relay-chronic-in-one-room"))[0].Build(4, scenario.Options{Rooms: scenario.MinRooms}))
+	for _, seed := range []uint64{5, 8} {
+		checkScenario(t, orPanic(scenario.Select("relay-chronic"))[0].Build(seed, scenario.Options{Rooms: scenario.MinRooms}))
+	}
 }
