@@ -30,8 +30,8 @@ Their figures cannot be measured again on the very same code.
 - [premises](premises.md): One guard checked what each blame took for granted. *Superseded by [suspects](suspects.md).*
 - [suspects](suspects.md): A blame is withheld while another suspect has left its marks.
 - [other-rooms](other-rooms.md): A small room's ticket uses the evidence of other rooms on its relay. *Partly superseded by [owners-of-votes](owners-of-votes.md).*
-- [echo](echo.md): A control reads the timing of the trouble on other relays.
-- [controls](controls.md): A control tells a provider's fault from a relay's. *Partly superseded by [timing](timing.md), [cohorts](cohorts.md) and [owners-of-votes](owners-of-votes.md).*
+- [echo](echo.md): A control reads the timing of the trouble on other relays. *Superseded by [weighing-causes](weighing-causes.md).*
+- [controls](controls.md): A control tells a provider's fault from a relay's. *Partly superseded by [weighing-causes](weighing-causes.md), [timing](timing.md), [cohorts](cohorts.md) and [owners-of-votes](owners-of-votes.md).*
 - [cohorts](cohorts.md): Tags show which provider, release or country shared a fault. *Partly superseded by [timing](timing.md).*
 - [timing](timing.md): When a fault began, and how far it reached, decide what counts cannot.
 - [two-faults-in-phases](two-faults-in-phases.md): An episode with two faults is cut into phases.
@@ -43,6 +43,9 @@ Their figures cannot be measured again on the very same code.
 - [twin-worlds](twin-worlds.md): Some rare faults leave the same reports as common ones, so no rule can tell them apart.
 - [twin-witness-claims-health](twin-witness-claims-health.md): Why a witness who falsely claims health cannot be found out.
 - [Rules 6 against rules 5](rules-6.md).
+- [lost-once-or-twice](lost-once-or-twice.md): An uplink loses a packet once and a relay twice, which tells them apart.
+- [weighing-causes](weighing-causes.md): The control weighs a relay's fault against a provider's by their likelihoods.
+- [chronic-relay](chronic-relay.md): A relay that fails its people one at a time is surveyed over 90 s.
 
 ## Time and finality
 
@@ -111,8 +114,9 @@ Their figures cannot be measured again on the very same code.
 - [incidents](incidents.md): Shared faults are found, stored and posted without a ticket.
 - [timeline](timeline.md): How a keynote's timeline is made, and what "hit" means in it.
 - [views-of-a-million](views-of-a-million.md): What timelines cost in a room of a million.
-- [after-an-event](after-an-event.md): An event's summary is made from windows.
+- [after-an-event](after-an-event.md): An event's summary was first made from windows alone. *Partly superseded by [one-reader](one-reader.md).*
 - [console](console.md): How the console shows a keynote, and the ways into it.
+- [one-reader](one-reader.md): Pages are sums of people's own verdicts.
 
 ## Clients
 

@@ -63,6 +63,11 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [Paused tiles hid a slow encoder, and a wait for a key frame counted](paused-tiles-misled-the-sender.md).
 - [The lesser of two faults was named](second-fault-had-no-phase.md).
 - [The fixes for cohorts brought in two wrong blames](acquittal-convicts-others.md).
+- [Wrong verdicts that a second model still finds](mirror-images.md).
+- [An office that was most of a room's viewers convicted their relay](office-is-most-of-a-room.md).
+- [One fault inside another got a healthy relay blamed, or left a failed one in doubt](one-fault-inside-another.md).
+- [A relay that people could not connect to was cleared](relay-lets-nobody-in.md).
+- [A sender's count of lost packets was taken for their uplink's](senders-count-taken-for-the-uplink.md).
 
 ## Finality and the lateness allowance
 
@@ -236,6 +241,8 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [Others' cameras that were off counted as lost](cameras-off-count-as-lost.md).
 - [A loss within the wait for a key frame was excused](loss-in-the-key-frame-wait.md).
 - [One viewer's own fault hid a slow encoder from the list](juror-hides-slow-encoder.md).
+- [One juror, or one ended session, misled a page](odd-jurors-and-ended-sessions.md).
+- [A provider that failed uploads in meetings gave each sender an incident](uploads-in-meetings.md).
 
 ## The console
 
@@ -379,6 +386,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [Valid registrations killed a node of 1 GiB](registrations-memory.md).
 - [Reports of a second stay were saved in the first](second-stay-saved-in-flight.md).
 - [A flood of tickets starved the log that stores their finals](ticket-flood-collapses.md).
+- [Every question summed the waiting reports again](waiting-reports-summed-again.md).
 
 ## Erasures after a restore
 
