@@ -43,14 +43,29 @@ All figures count wrong verdicts, unless they say otherwise. The second generato
 | The probe in rooms of any size, and the test of even shares | 0 and 9 wrong | its chronic relay fell from 150 right to 140 |
 | The probe for incidents too | no false incident in either | 2 of its 14 incidents are missed, as before |
 | No room that was hit at once, and counts on the sender's picture | a relay that withholds silence no longer makes everybody seem hit, which had given a false incident | none seen |
-| A cohort's fault in the stretch leaves a doubt | the local provider: LOCAL | none seen |
+| A cohort's fault in the stretch leaves a doubt | the local provider: 9 wrong to 7, and 10 more right | none seen |
 
-GRADES
+On 12 new seeds from 9,320,000, with 6,099 tickets, the whole change compares with release 4.0.0 as follows. The rules of 427a993f score within a few verdicts of that release.
+
+| kind | wrong blames | other verdicts that are not right | false incidents |
+| --- | --- | --- | --- |
+| `relay-chronic` | 226 to 0 | 124 to 23 | 3 to 2 |
+| `relay-chronic-in-one-room` | 10 to 0 | 2 to 4 | none |
+| `lines-chronic` | 4 to 5 | 134 to 127 | 3 to 3 |
+| `provider-chronic-fills-relay` | 3 to 3 | 24 to 24 | 0 to 2 |
+| `one-bad-line-in-each-room` | none | 1 to 4 | none |
+
+For the provider's people on the relay that it fills, the truth accepts `inconclusive`, so the table does not show that they lose the verdict on their own line. The second generator does: its local provider has 135 right of 160 where it had 155, and one bad line in each room has 139 where it had 151.
+
+A last guard came after those figures: a crowd that was all hit at once leaves a doubt. It made 4 more of the second generator's 160 tickets on a chronic relay undecided.
+
+With each of `clock`, `packets`, `relay`, `responses` and the sent `packets` left out, 385 tickets of older kinds scored the same with and without the change. Of 303 on the new kinds, the wrong ones fell from between 13 and 27 to between 1 and 9. Without `relay` they stay at 20, as there are no votes.
 
 ## Wrong guesses
 
 - I took a fault in most rooms for a fault of most people. Counts name nobody, and one bad line in each room gives the same counts. My own look-alikes all spared some rooms, so they did not show that.
 - People who take turns are sometimes hit at once, and one person never is. I tested the votes for such overlaps, but four rooms are due only about ten seconds of them. It caught 3 of the 20 false incidents at most, and went.
+- A total counts a room in sixteenths, so a keynote with 3.2% in trouble on one relay and 3.0% on the rest has an endless ratio. With pauses in speech taken for hits, that gave two simulated keynotes false incidents. Only the witnesses guard against it, so in a crowd two in five must have been hit.
 - The ratio to the other relays cannot separate the two kinds. On 50 seeds the median ratio of a provider's fleet reached 9.5, and that of a chronic relay's fell to 6.6.
 
 ## What is left

@@ -212,6 +212,10 @@ func (f *chronicFinding) hitInTurn() truth {
 	switch {
 	case witnesses == 0:
 		return given(!f.Uneven, true)
+	case witnesses >= tellingWitnesses && !peers.atLeast(inTurnPercent):
+		return no // a crowd's few bad lines, however many bouts they have
+	case witnesses >= tellingWitnesses && turnover.AtOnce:
+		return unknown
 	case peers.hit == 0 && dueBouts >= tellingBouts, fewHit && (dueBouts >= 2*tellingBouts || f.Uneven):
 		return no
 	}
