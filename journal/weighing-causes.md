@@ -21,7 +21,7 @@ I first put the true cause in place of the control, to see what it could gain at
 `likelihood.go` takes such a toll for two binomial draws, of whole rooms and of people who were singled out in the rest. `causes.go` sums over the forms of a relay's fault and of a provider's.
 A relay is convicted from a chance of 90%, and acquitted from 92%.
 
-The chances alone were not enough, and `control.go` has three guards for where the result would rest on them and not on the reports.
+The chances alone were not enough, and `control.go` has guards for where the result would rest on them and not on the reports. These are the main three.
 
 - A relay that spared nobody is doubted only if a provider has 60%. Without that, fleets in which only relays fail went from 98.28% right to 97.45%.
 - A doubt needs a trace of a provider: somebody singled out, or more rooms hit than can spill over. Without that, 6 of the 80 tickets on real browsers were `inconclusive`, as their few rooms had different faults at one time.
@@ -74,6 +74,28 @@ Pairs and links trade about evenly. They stay since a pair was otherwise acquitt
 | [An office that is most of a room](bugs/office-is-most-of-a-room.md) | 28 wrong ones fewer |
 
 Naming every sender who lost heavily while many lines failed made 48 right verdicts wrong: in a call it outranked the asker's own fault. Clearing a sender's line because it kept its bitrate made 4 wrong, as a jammed TCP connection keeps it too.
+
+## On new seeds
+
+These compare release 4.0.0 with the rules as they stood after this work, so they include the other changes of that time. All are final verdicts on `shared-cohorts` and `cohorts`, but for the last row.
+
+| seeds from | rooms | tickets | right before | after | wrong before | after | false incidents |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 9,600,000 | without tags | 40,412 | 96.35% | 97.14% | 43 | **75** | 16 and 18 |
+| 9,600,000 | with tags | 40,412 | 97.37% | 98.04% | 31 | **61** | 14 and 15 |
+| 9,700,000 | without tags | 33,245 | 95.40% | 96.93% | 55 | 33 | 10 and 5 |
+| 9,700,000 | with tags | 33,245 | 97.10% | 98.20% | 55 | 28 | 5 and 4 |
+| 9,900,000 | old clients, no tags | 10,787 | 96.91% | 98.07% | 2 | **12** | not counted |
+| 9,600,000 | fleets in which relays fail | 17,346 | 98.38% | 98.45% | 7 | 7 | none |
+
+The first draw came before four fixes, and the second after them. One fleet had 48 of its wrong verdicts: two relays of three failed most of their people together, and were acquitted. `mayBeAPair` now keeps such relays in doubt.
+A later failure of another relay hid the end of a provider's fault, and a TURN server's recurring stalls passed for background.
+Ten of the old clients' twelve were one relay of three rooms, all hit, so a relay now counts as having spared nobody only from six rooms on. An independent test then showed a relay acquitted by a provider's fault that began 7 s later, so some of the trouble elsewhere must keep step. No new draw followed those two.
+
+The targets of 99.5% and 0.05% are missed. `relay-hits-some` is no better than before, and on some draws 2 to 6 points worse, as more of its fleets are in doubt.
+In that independent test, relays that failed four fifths of 8 to 16 rooms went from 79 right verdicts of 95 to 61, and the rest are `no-control`. The likely cause is the guard for under ten other rooms.
+
+A control takes about 0.2 ms for 5 relays and 5 ms for 300 that all have trouble. The old one took 0.03 and 2.3 ms.
 
 ## What is left
 

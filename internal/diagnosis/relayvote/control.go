@@ -134,8 +134,9 @@ func compareTotals(q Question, reads Seconds, totals []Tally) Control {
 	provider := s.chanceOfProvider()
 	// Troubled clients report first, and what a relay spills over then looks like the few whom a provider has beside a relay that it fills.
 	tooSoon := !q.Gathering.Empty() && s.own.share() > 2*s.elsewhere(overlapping).share()
+	mayAcquit := !tooSoon && s.hasStrangers() && s.someKeptStep() && !s.mayBeAPair()
 	switch {
-	case provider >= acquitChance && !tooSoon && s.hasStrangers() && !s.mayBeAPair():
+	case provider >= acquitChance && mayAcquit:
 		return Widespread
 	case s.sparedNobody() && provider < likelyChance:
 		return Confined
@@ -149,6 +150,12 @@ func compareTotals(q Question, reads Seconds, totals []Tally) Control {
 func (s *survey) hasStrangers() bool {
 	hasSeveral := func(e echo) bool { return e[overlapping].rooms > 1 }
 	return s.elsewhere(overlapping).rooms >= leastPooledRooms || slices.ContainsFunc(s.others, hasSeveral)
+}
+
+// someKeptStep reports whether a fair part of the trouble elsewhere came within the stagger. Trouble that only overlaps may be of another fault.
+func (s *survey) someKeptStep() bool {
+	const oneIn = 8
+	return oneIn*s.elsewhere(staggered).troubled() >= s.elsewhere(overlapping).troubled()
 }
 
 // mayBeAPair reports whether the accused relay and one other each lost most of their people, and the rest half as many, mostly in whole rooms.
@@ -165,10 +172,10 @@ func (s *survey) mayBeAPair() bool {
 }
 
 // sparedNobody reports whether no more of the accused relay's people were spared than reports that straddle a second give.
-// A provider does that only by taking a sender of every room, which is rare enough to need proof.
+// A provider does that only by taking a sender of every room, which is rare enough to need proof unless the rooms are few.
 func (s *survey) sparedNobody() bool {
-	const fringeOneIn = 25
-	return s.own.isOutright() && fringeOneIn*s.own.singled < s.own.troubled()
+	const fringeOneIn, byChanceRooms = 25, 5
+	return s.own.rooms > byChanceRooms && s.own.isOutright() && fringeOneIn*s.own.singled < s.own.troubled()
 }
 
 // controlsTooSmall reports whether the accused relay singled people out, and the others have so few rooms that a provider with
