@@ -42,3 +42,9 @@ A whole way out clears a room's only relay. Beside other relays it does so only 
 A relay that loses packets only on their way in, from a sender who cuts back at once, is again taken for the uplink. With every sender of six groups made hasty and 24 rooms of each kind, 100 undecidable tickets got the true culprit and 4 the wrong one.
 The four left in `hasty-lossy-relay` are one room whose host is alone on the relay, which is then the twin of a line that fails both ways.
 A sender who cuts back slowly, in a room on several relays with no count of responses, still gets `uplink-or-relay`.
+A lossy relay that also reports its worst listener's loss to the sender makes the two counts equal, and can be taken for the uplink.
+
+## On other seeds
+
+On 60 rooms of each kind from seed 8,590,000, `hasty-uplink` had 303 of 310 right where version 6 had 290, and 301 where it had 274 without the newer fields. `hasty-lossy-relay` had no wrong ticket, where version 6 had 5 and 18, and version 5 had 49 and 102.
+Those seeds also showed that the new comparison skipped viewers who count lost packets and not those that came, which cleared a lossy relay. Such a viewer is now taken to have been sent speech throughout.

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/stat"
+	"example.com/freezeframe/internal/diagnosis/symptom"
 	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/window"
@@ -76,9 +77,12 @@ func (s *Episode) SpeechSent(from *Sender) (sent SpeechCounts) {
 
 func (s *Episode) speechReceived(p *PeerLink) (got SpeechCounts) {
 	for i := range p.account.Reports {
-		for _, t := range p.account.Reports[i].Received {
-			if t.From == s.From && t.Kind == report.Audio && t.Packets.Known() {
-				got.add(&p.account.Reports[i], t.Packets, t.Lost)
+		r := &p.account.Reports[i]
+		for _, t := range r.Received {
+			if t.From == s.From && t.Kind == report.Audio {
+				// Without a count of those that came, the sender is taken to have spoken throughout.
+				due := r.Interval().Length() * symptom.OrdinaryAudioPPS / 1000
+				got.add(r, report.N(t.Packets.Or(max(0, due-count(t.Lost)))), t.Lost)
 			}
 		}
 	}

@@ -54,7 +54,8 @@ func sendersLossIsAListeners(f *facts) bool {
 	switch {
 	case whole == 0:
 		// Nobody shows how far the stream got, but the picture's packets that the viewer lacks did reach the relay.
-		return f.Viewer != nil && s.PictureUntouched && lossMayBeMirrored(f) && viewersLostPicture(f)
+		// If the viewer's own packets were lost too, the relay may be losing everybody's, and repairing the picture's.
+		return f.Viewer != nil && !viewerLostOwnPackets(f) && s.PictureUntouched && lossMayBeMirrored(f) && viewersLostPicture(f)
 	case lossMayBeMirrored(f):
 		return true
 	case s.LostOnly(report.Audio):
@@ -144,7 +145,8 @@ func relayBookedWhatItIgnored(f *facts) bool {
 	s := &f.sender
 	nothingAtAll := f.Outage && f.Speech && (!f.LossFirst || f.HarmPercent >= totalPercent) && s.LossPercent >= wholePercent
 	inTouch := s.CountsChecks && senderAnsweredAsUsual(f) && !s.CutOff && !s.Delayed()
-	return nothingAtAll && inTouch
+	// An unsure clock takes in the answers from before and after a dead uplink.
+	return nothingAtAll && inTouch && !vaguelyTimed(f)
 }
 
 // senderMayHaveBeenIgnored: the same by a few answers, which is all that shows of a short outage or without a count of responses.

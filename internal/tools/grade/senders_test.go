@@ -57,6 +57,15 @@ func TestSendersWhoseOwnCountsMislead(t *testing.T) {
 	}
 }
 
+// In each, a sender's count or answers seem to say more than they do.
+func TestSendersCountsAreNotOverread(t *testing.T) {
+	holdWithout(t, "responses", "slow-counts", 8590039)
+	holdWithout(t, "responses", "uplink-then-reload", 8580014)
+	holdWithout(t, "responses", "joins-as-relay-recovers", 8580040)
+	holdWithout(t, "packets", "relay-loses-both-ways", 8590002)
+	holdWithout(t, "clock", "both-ways", 8590002)
+}
+
 // The relay ignores a sender for 9 s and then books the gap, and nobody counts its responses.
 func TestARelayThatBrieflyIgnoresASenderIsNotTakenForTheirUplink(t *testing.T) {
 	if !knownbug.Expect(t, "uplink-loss") {
