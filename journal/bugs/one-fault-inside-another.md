@@ -9,6 +9,7 @@
 | mark of one fault | was taken for | the fix |
 | --- | --- | --- |
 | Everybody waits for a key frame after the sender's fault | a third fault, of a sender who lost nothing | The wait belongs to the sender's fault, and is left out of the other's time |
+| The same, when a relay fails for only those seconds, so that nothing is left to judge | a fault of the sender's relay | The viewers' relay is a rival, in the case `two-faults-relay-in-uplinks-wake` |
 | Viewers elsewhere are hit for a part of the time, and a few for most of it | people singled out on other relays, which doubts the relay | Nobody is singled out unless most of the rest got the stream whole |
 | The sender loses a little, while a whole relay gets nothing | the uplink, contested | If the speech reached the sender's own relay's viewers, the silent relay is blamed |
 | The sender's relay fails its own viewers, and seconds later everybody loses the sender | one fault of that relay | That is a doubt, also if a few of a crowd began together, and also on the sender's own ticket |
@@ -16,8 +17,8 @@
 | Another sender on the relay is lost only beyond it | both senders lost on the way in | It is no sign against the relay |
 | Two relays fail their own viewers, at other times or in other ways | one fault of the sender's relay | The viewer's relay is a rival |
 
-**Gains.** I asked 2,400 tickets of failed relays' viewers in 60 storms from seed 5,800,000, from the fault's end until all reports were in. The second and third fix together took those that were doubted for other relays' people from 119 to 12, and all undecided ones from 212 to 104.
-Most that remain cost about as much as an uplink's fault beside them. In 300 rooms of the group `pairs`, wrong tickets fell from 7 to 3, and right ones rose from 3,881 to 3,882. The fifth fix took an independent generator's undecided tickets from 14 of 80 to 2.
+**Gains.** I asked 2,400 tickets of failed relays' viewers in 60 storms from seed 5,800,000, from the fault's end until all reports were in. The fixes for people singled out and for a silent relay together took those that were doubted for other relays' people from 119 to 12, and all undecided ones from 212 to 104.
+Most that remain cost about as much as an uplink's fault beside them. In 300 rooms of the group `pairs`, wrong tickets fell from 7 to 3, and right ones rose from 3,881 to 3,882. The fix for a relay that had long been failing took an independent generator's undecided tickets from 14 of 80 to 2.
 
 **Tests.** `TestASpeakersFaultLeavesAKeynotesFailedRelayDecided`, `TestAHostWhoseUplinkFailsInsideTheirRelaysFaultIsNotToldThatItWasTheRelay`, and the cases `two-faults-uplink-inside-silent-relay` and `sim-uplink-inside-relay-fault`.
 

@@ -471,7 +471,7 @@ func (s *Episode) StatsOf(from *Sender, span clock.Span) SenderStats {
 		said.Complete = said.Complete && from.ReportedOn(span) && from.ReportedOn(clock.Span{From: span.To - LongMs, To: span.To})
 	}
 	mayBeOutage, beganToLose := s.HarmPercent >= MostPercent && !s.LossFirst, s.Speech && said.Lost > 0 && !said.LossExplains(s.HarmPercent)
-	if (mayBeOutage || beganToLose) && s.Cut && from.endedWithin(span.Widen(0, LongMs)) {
+	if (mayBeOutage && s.Cut || beganToLose) && from.endedWithin(span.Widen(0, LongMs)) {
 		// An outage is booked only once it is over, and lost speech may be some seconds later. This sender left first.
 		said.Complete = false
 	}

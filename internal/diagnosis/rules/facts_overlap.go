@@ -6,6 +6,7 @@ import (
 	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/diagnosis/stat"
+	"example.com/freezeframe/internal/diagnosis/symptom"
 	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
 )
@@ -163,3 +164,21 @@ func failureSparedTheWayIn(f *facts) bool {
 
 // joinedMidway: the viewer was not watching just before the episode.
 func joinedMidway(f *facts) bool { return f.Viewer != nil && f.Midway && !f.HiddenStart }
+
+// inWakeOfSendersFault: the episode follows a fault of the sender's uplink, and is no longer than the wait for a key frame after that.
+// The viewers on other relays then seem to share it, whichever relay has failed.
+func inWakeOfSendersFault(f *facts) bool {
+	justAfter := f.HiddenStart && f.sender.StrainedLately && f.CoreSpan().Length() <= symptom.KeyFrameMs+firstMomentMs
+	return justAfter && othersRecoveredFirst(f)
+}
+
+// othersRecoveredFirst: at some time in the episode, most of those who were hit on other relays had the stream back.
+func othersRecoveredFirst(f *facts) bool {
+	probe, answer := &f.group.Probe, f.group.Answer
+	for tick, all := range answer.All {
+		if elsewhere := int(all - answer.Near[tick]); probe.Core>>tick&1 != 0 && 2*elsewhere < f.elsewhere().hit {
+			return true
+		}
+	}
+	return false
+}

@@ -113,6 +113,7 @@ var listenersSuspect = suspect{part: viewersDownlink, marks: []mark{
 // The viewer's relay rivals the sender's, if all that accuses that one is that everybody lost a sender who lost nothing.
 var nextRelaySuspect = suspect{part: viewersRelay, marks: []mark{
 	{"relays-fared-apart", ruleRelaysApart, localRelay, seen(restsOnSendersCount, fromOwnReports, sendersViewersFaredApart)},
+	{"others-in-the-wake", ruleRelaysApart, localRelay, hidden(restsOnSendersCount, senderOnOtherRelay, inWakeOfSendersFault)},
 	// In a meeting's first seconds the spared may not count as witnesses yet, as their streams are still starting.
 	{"others-only-starting", ruleBetweenRelays, localRelay, hidden(restsOnSendersLost, senderClean, senderOnOtherRelay, seenOnOneRelayOnly, joinedMidway)},
 }}
