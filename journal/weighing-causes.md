@@ -38,7 +38,7 @@ Each row takes one part out. The cells count tickets, by the control that their 
 | | providers' 57,700: convicted, in doubt | relays' 44,500: in doubt, acquitted |
 | --- | --- | --- |
 | the old control | 1,485 and 5,302 | 2,953 and 11 |
-| **the new one** | 804 and 3,783 | 1,726 and 20 |
+| **the new one**, before the fixes that [new seeds](#on-new-seeds) led to | 804 and 3,783 | 1,726 and 20 |
 | no provider fills a relay | 1,833 and 4,043 | 813 and 9 |
 | one that fills it and takes its senders has its full chance | 652 and 3,633 | 2,513 and 21 |
 | no stagger | 963 and 4,325 | 1,110 and 18 |
@@ -50,6 +50,7 @@ Each row takes one part out. The cells count tickets, by the control that their 
 | brief faults are like any other | 721 and 3,682 | 2,276 and 20 |
 | a step must be all of the rise | 1,313 and 4,726 | 1,264 and 15 |
 
+With those fixes, the cells are 699 and 4,012, and 1,821 and 39.
 Half of the 804 are of the second model's providers that have 4 to 20% of the other relays, and it missed more of those on fleets that it was not fitted to: 740 of 5,000, where the old control missed 1,300.
 Pairs and links trade about evenly. They stay since a pair was otherwise acquitted in `TestFaultsThatMeetInAFleetBlameNobodyElse`, and links are most of one kind.
 

@@ -11,6 +11,7 @@ The first rule for a chronic relay counted bouts of trouble, and did not ask who
 it blamed the healthy relay in 129 of 160 tickets and opened 20 false incidents, where 4.0.0 had none. Since it asks who was hit, 128 tickets on new seeds have no wrong answer.
 The rule for refused newcomers blamed the relay for one company's firewall in the same way, and no longer does.
 A failed handshake was still taken for a downlink if the reports listed no track, which `brief-failed-handshake` now holds.
+A relay was acquitted by a provider that failed 7 s after it, so a quarter of the trouble elsewhere must now keep step: `relay-before-provider`.
 
 ## What is open
 
@@ -20,7 +21,6 @@ The counts are of wrong tickets in 16 draws of the kind, on seeds that were draw
 | recording | what happened | the answer | wrong | in 4.0.0 |
 | --- | --- | --- | --- | --- |
 | `provider-in-bouts` | A tagged provider has 40% of one relay's viewers, and fails them in turn | the relay | 8 of 128 | 0 |
-| `relay-before-provider` | A relay fails half of its viewers, and an unrelated provider fails 7 s later | the provider | 6 of 96 | 0 |
 | `provider-has-small-rooms` | An untagged provider has 85% of a relay's people, hosts included | the relay, with an incident | 2 of 58 | 2, in another draw |
 | `office-spares-one` | An office is six of seven viewers | the relay | 6 of 46 | 27 |
 | `uplink-and-lossy-viewer` | The host's uplink and one of two viewers' downlinks lose packets together | the relay | 1 of 32 | 1 |

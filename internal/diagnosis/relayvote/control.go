@@ -154,7 +154,7 @@ func (s *survey) hasStrangers() bool {
 
 // someKeptStep reports whether a fair part of the trouble elsewhere came within the stagger. Trouble that only overlaps may be of another fault.
 func (s *survey) someKeptStep() bool {
-	const oneIn = 8
+	const oneIn = 4
 	return oneIn*s.elsewhere(staggered).troubled() >= s.elsewhere(overlapping).troubled()
 }
 

@@ -19,9 +19,7 @@ func TestAProviderWhosePeopleAreHitInTurnIsNotTakenForTheirRelay(t *testing.T) {
 // The viewer's loss begins 7 s before the provider's, and ends 22 s before it.
 func TestARelayThatFailsJustBeforeAProviderIsNotTakenForIt(t *testing.T) {
 	t.Parallel()
-	if !knownbug.Expect(t, "probably their internet provider") {
-		holdCase(t, "testdata/misjudged/relay-before-provider")
-	}
+	holdCase(t, "testdata/misjudged/relay-before-provider")
 }
 
 // It has most hosts too, so it spares hardly anybody in their rooms.
