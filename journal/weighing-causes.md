@@ -51,7 +51,7 @@ Each row takes one part out. The cells count tickets, by the control that their 
 | a step must be all of the rise | 1,313 and 4,726 | 1,264 and 15 |
 
 With those fixes, the cells are 699 and 4,012, and 1,821 and 39.
-Half of the 804 are of the second model's providers that have 4 to 20% of the other relays, and it missed more of those on fleets that it was not fitted to: 740 of 5,000, where the old control missed 1,300.
+The worst kind is the second model's provider that fills a relay and has 4 to 20% of the others. On fleets that it was not fitted to, the control convicted the relay in 740 of 5,000 tickets, and the old one in 1,300.
 Pairs and links trade about evenly. They stay since a pair was otherwise acquitted in `TestFaultsThatMeetInAFleetBlameNobodyElse`, and links are most of one kind.
 
 ## What failed
