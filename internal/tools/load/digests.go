@@ -29,12 +29,18 @@ const (
 	hugeRoom, sampledTickets = 100_000, 100
 	// replayCost is several times the CPU that it takes to make a report again and build its lane.
 	replayCost = 20 * time.Microsecond
+	// stormReplayCost is the same for a storm, whose viewers share no physics, and whose tickets each judge all of them.
+	stormReplayCost = 300 * time.Microsecond
 )
 
 // replayTime is what the checks are allowed for making the keynote's reports again.
 func (c *conductor) replayTime() time.Duration {
 	reports := min(c.plan.CheckReports, c.plan.Keynote*int(c.plan.Closes().Sub(c.plan.KeynoteStart()).Seconds()))
-	return time.Duration(reports/runtime.GOMAXPROCS(0)) * replayCost
+	cost := replayCost
+	if c.plan.Storm {
+		cost = stormReplayCost
+	}
+	return time.Duration(reports/runtime.GOMAXPROCS(0)) * cost
 }
 
 // roomsToJudge picks the rooms to be judged offline, each with its tickets that got a verdict in the run.

@@ -1,0 +1,89 @@
+# Where the time goes in the main job
+
+The job is [the real storm](real-storm.md): 4 minutes on a room of 60,000, with 6,000 tickets in its busiest minute. It ran at `235a021c` on an otherwise idle virtual machine with 32 cores of an AMD EPYC.
+
+**That machine did not carry it at either size that was tried.** One is the room alone, with the three nodes held to 8 cores. The other is the customer's whole peak around it, packed 100 to a connection, with the nodes on 18.
+No size between the two was tried. Smaller storms, of 2,000 tickets a minute on 16,000, have none refused.
+
+```sh
+freezeframe bench --storm --node-cores 8 --ramp 75s --slice 2s --seed 101 --profiles DIR
+freezeframe bench --storm --node-cores 18 --participants 1500000 --pack 100 --edges 8 --ramp 90s --slice 2s --seed 101 --check-reports 0 --profiles DIR
+```
+
+## The table
+
+| | the limit | the room alone, seeds 101, 102, 103 | among 1.5 million, seed 101 |
+| --- | --- | --- | --- |
+| a typical first answer | about 2 ms | 926, 240, 383 ms | 1,819 ms |
+| the slowest 1% | about 2 ms | refused, as were 36, 12 and 9% | refused, as were 48% |
+| the worst 2 s, p99 of those answered | | 4.3, 2.7, 3.6 s | 5.8 s |
+| CPU a ticket | 1.6 ms | 97, 77, 84 ms | not measured |
+| the nodes' cores, on average | 1.1 for the room alone | 6.5, 6.1, 7.1 of 8 | 16.0 of 18 |
+| **node 0, 1, 2:** cores computing | | 2.2, 2.2, 1.8 | 5.0, 4.8, 4.9 |
+| cores in the kernel | | 0.12, 0.11, 0.12 | 0.44, 0.47, 0.45 |
+| share of its CPU that sends and receives | | 1 to 3% | 2% |
+| share of its CPU that reads and writes files | | up to 1% | 1% |
+| share of the time that its log writes or syncs | | 9 to 13% | 18% |
+| threads waiting for a core | 0 | 3.8, 3.8, 3.7 | 10.8, 10.9, 10.8 |
+| share of its CPU in the lanes' answers | | 57 to 74% | 41 to 43% |
+| in judging, and passing questions on | | 15 to 24% | 12 to 13% |
+| in applying and sealing reports | | 3 to 7% | 30 to 33% |
+| in the collector | | 3% | 7% |
+
+A ticket is a single request, so the table has no phases. For the room alone, the figures by node are means of the three seeds. Cores and waiting threads come from `/proc`, the log's time from its metric, and the shares from the CPU profiles.
+The time that a question waits in a node's own queues was not measured apart.
+
+**The limit** is an estimate from earlier profiles, of the work that no design can skip. A ticket takes 0.8 ms to decode its person's reports, 0.2 to measure them, 0.1 for the audience, and 0.5 for three calls and HTTP. A poll whose inputs have not changed takes nothing.
+At 100 tickets a second that is 0.16 cores, so nothing need queue, and a wait is that work and a few round trips on loopback. The reports are counted at what they cost now with no tickets, which is 1.0 cores on the nodes. So a ticket is about 50 times its limit.
+
+## Why the slowest were slowest
+
+They waited for cores. In the eight worst slices of each run on the room alone, the nodes used 7.5 to 7.9 of their 8. No node was slower than the others, and neither disk nor network was near its limit.
+
+- **It goes by when a ticket comes, far more than by what it asks.** With seed 101 the nodes used about 3 cores for the first minute, and the tickets on the first incident had a median of 29 ms. Those on the host's fault, which came third, were mostly refused.
+  The median was 0.7 to 0.9 s for every kind of span but words, which took 1.5 s, and of which half need a second request to choose a namesake.
+- **The nodes did not recover.** The last fault ends by 140 s, but they were at 7.3 cores or more in the last half minute. Tickets still came then, with the polls and retries of earlier ones. A ticket was 2.8 to 3.2 calls, against 2.0 in a storm that refuses none.
+- **Tickets take the cores from reports.** Among 1.5 million the nodes began at 12 cores, and were full from 90 s on. Reports were then refused 2.6 million times, prompt acks had a p99 of 46 s, and 33 reports were still unacknowledged when the run ended, which failed it.
+  The generator's ticks ran late there too, by 1.3 s at p99, so that run also met the limit of its 14 cores.
+
+## What stands in the way
+
+The machines were busy, so each must be given less to do. These are shares of the nodes' CPU for the room alone.
+
+| work | release 4.0.0 | now |
+| --- | --- | --- |
+| [summing the waiting reports](bugs/waiting-reports-summed-again.md) | 43 to 51% | 0.5% |
+| answering a probe from a raster, which judges nearly every viewer | 8 to 12% | 19 to 21% |
+| making rasters | 4 to 9% | 11 to 17% |
+| scanning a lane that has no raster | 4 to 10% | 9 to 17% |
+| reading the person's and the senders' own reports | 3% | 6 to 8% |
+| CBOR | 2% | 5 to 6% |
+| retelling stories | 2% | 3% |
+| grids and coverage, which on 4.0.0 include some of the first row | 16 to 19% | 3 to 4% |
+
+Probes are over 40% of all, as each redoes work on a whole lane. And two calls in three are a poll or a retry, which costs as much as the first.
+
+## Against release 4.0.0
+
+| seeds 101, 102, 103 | 4.0.0 (`696cfdd0`) | now |
+| --- | --- | --- |
+| right at once | 24.2, 13.5, 5.1% | 72.8, 84.4, 86.5% |
+| wrong | 0.03, 0.03, 0.01% | 0, 0, 0.07% |
+| calls with no verdict | 89, 94, 96% | 37, 13, 9% |
+| times that reports were refused in the storm | 15,713, 48,515, 26,383 | 590, 5,149, 0 |
+| calls a ticket | 9.2, 13.0, 17.6 | 3.2, 3.0, 2.8 |
+| CPU a ticket | 111, 90, 86 ms | 97, 77, 84 ms |
+| nodes and edges with no tickets | 2.0, 1.9, 2.0 cores | 1.6, 1.4, 1.5 cores |
+
+Both builds fill their cores, so the CPU a ticket mostly says how many cores there were. It is less than a ticket would cost if none were refused.
+
+This comparison is not as clean as was planned:
+
+- The builds were run in turn, but a time limit of the script ended each run of the new one during its check against `diagnose`, which takes five minutes at this size. Its three runs were made again afterwards on a fresh machine, so they did not alternate with those of 4.0.0.
+- By then the storm's [lowest layer](real-storm.md#what-was-wrong-with-it-at-first) had been mended. The new build's runs with no tickets are from before that, at `2630b437`.
+- Each run had another cluster beside it on other cores, whose load shared the generator's 16.
+- The new build has other changes too, mostly to the rules.
+
+With seed 101, 237 digests were compared with `diagnose`, 179 of them final, and none differed. The other runs compared none.
+
+Of the online tickets, 1.2 to 1.5% were `inconclusive` at first, so 99% would be missed even with no refusals. Three in four of those had the rule `worse-unreported`. The person's reports were in for 276 of 400. Another 71 had reloaded with no last report, 39 still gathered theirs, and 12 had no time exchanges.
