@@ -1,7 +1,7 @@
 # Notes on bugs
 
 A note says how a bug showed, its cause, the fix and the test. It describes the code of its day, so it may name a command or a test that is gone.
-[The README](../../README.md) lists the bugs that are open, and [the journal's index](../README.md) the design decisions.
+[Known issues](../../docs/known-issues.md) lists the bugs that are open, and [the journal's index](../README.md) the design decisions.
 
 ## Wrong verdicts
 

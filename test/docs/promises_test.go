@@ -42,7 +42,7 @@ func TestTheKnownIssuesAndThePromisesNameTestsThatExist(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, page := range []string{"README.md", "test/faults/COVERAGE.md"} {
+	for _, page := range []string{"docs/known-issues.md", "test/faults/COVERAGE.md"} {
 		for _, name := range matchesIn(t, page, "`(Test\\w+)") {
 			if !slices.Contains(tests, name) {
 				t.Errorf("%s names %s, which does not exist", page, name)

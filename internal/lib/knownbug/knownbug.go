@@ -27,7 +27,7 @@ func Expect(t *testing.T, symptom string) bool {
 	run.Env = append(os.Environ(), showing+"=1")
 	switch out, err := run.CombinedOutput(); {
 	case err == nil:
-		t.Error("the bug is gone: remove this test's mark, and its entry in the README's known issues")
+		t.Error("the bug is gone: remove this test's mark, and its line in docs/known-issues.md")
 	case !strings.Contains(string(out), symptom):
 		t.Errorf("the test failed without %q, so not of the known bug: %v\n%s", symptom, err, out)
 	}
