@@ -204,3 +204,4 @@ Their figures cannot be measured again on the very same code.
 - [What the fixes of bugs after `427a993f` cost](cost-of-the-bug-fixes.md).
 - [Digests in a room of over 100,000](digests-in-a-large-room.md).
 - [real-storm](real-storm.md): The benchmark's real storm, with viewers who all differ and callers who poll.
+- [where-the-time-goes](where-the-time-goes.md): The main job's time beside the hardware's limit, and what stands in the way.
