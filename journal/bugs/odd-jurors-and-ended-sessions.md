@@ -12,6 +12,6 @@
 | While a sender reloaded, a large room's moment had everybody hit | A session with no report in that second said nothing of its tracks | A session that ended in the 15 s before does |
 | A node could crash on a concurrent write to a map | The lock around other rooms embedded their interface, so a method that was added later passed without it | It names each method |
 
-**Tests.** `TestASessionThatHasEndedExcusesNothingOfTheNext` and `TestALargeRoomsEpisodeIsNotDatedByASenderWhoWasAway`. The first, second and fourth rows were checked only with the tester's scenes.
+**Tests.** `TestASessionThatHasEndedExcusesNothingOfTheNext` and `TestALargeRoomsEpisodeIsNotDatedByASenderWhoWasAway`. The first, second and fourth rows were checked only with the scenes of that independent test.
 
 **What is left.** A wrong verdict that two jurors share is listed, as it is what those people are told. So is one in a lead of fewer than three.
