@@ -19,6 +19,7 @@ A **bout** is one person's trouble of up to 15 s while a neighbour was fine. A s
 | The rooms had even shares of it, by a chi-squared test | a provider that has some of the people | the same |
 | It had nine times the trouble of the other relays, and one bout to spare | a provider that is on them all | the totals |
 | The viewer's neighbours were hit about as often as such bouts would hit them | the same few bad lines | one probe of 90 s |
+| Neighbours on other networks than the viewer's were hit too | a tagged provider that fails its people in turn | the tags of up to 48 of that probe's witnesses |
 | The episode is no longer than the bouts, and the viewer fared no worse than the rest | a fault of their own on top | their own reports |
 
 From three times the other relays' trouble on, or with one other test in doubt, the verdict names both suspects. Nothing new is stored.
@@ -61,6 +62,25 @@ A last guard came after those figures: a crowd that was all hit at once leaves a
 
 With each of `clock`, `packets`, `relay`, `responses` and the sent `packets` left out, 385 tickets of older kinds scored the same with and without the change. Of 303 on the new kinds, the wrong ones fell from between 13 and 27 to between 1 and 9. Without `relay` they stay at 20, as there are no votes.
 
+## Neighbours of other providers
+
+A relay hits its people whatever their provider. So it is acquitted if most neighbours with the viewer's `network` tag were hit, under a tenth of those with other tags were, and the spared ones were due four bouts between them. If they were due fewer, the verdict is in doubt.
+That takes one more round, and only for a tagged viewer in a chronic stretch who has a spared neighbour. It reads the room's own sessions, so an export gives the same.
+
+| tickets | right, undecided and wrong before | after |
+| --- | --- | --- |
+| The second generator's local provider, seeds 51 to 66 (4.0.0 has 124, 4 and 0) | 84, 36, 8 | 119, 9, 0 |
+| The same on seeds 70 to 85 | 95, 26, 7 | 116, 12, 0 |
+| Its chronic relay with tags, one of which 20% to 80% of the people have, on 40 seeds | 285, 34, 1 | the same |
+| Its chronic relay without tags, and one bad line in each room | 104, 24, 0 and 112, 16, 0 | the same |
+| The simulator's kinds of this entry, on 12 seeds from 11,600,000 | 5,938, 227, 20 | the same |
+
+The first version read the viewer's tag in an audience's episode, which has no viewer, and so failed on 12 of 128 tickets.
+
+The simulator's `provider-chronic-fills-relay` draws its victims apart from their tags, so this does not help there. On seed 9,310,007 the tickets that blame the relay include calls with one viewer, whose rooms have no spared neighbour to show.
+Its false chronic incidents had 21% to 41% of the jury spared, and true ones in the simulator had 17% at most. I therefore tried to refuse an incident where eight or more, and over a fifth, were spared.
+On 30 new seeds there was no such false incident to remove. Of 40 true relays that hit each person about once a minute, the missed incidents rose from 6 to 10, so the bar went.
+
 ## Wrong guesses
 
 - I took a fault in most rooms for a fault of most people. Counts name nobody, and one bad line in each room gives the same counts. My own look-alikes all spared some rooms, so they did not show that.
@@ -70,7 +90,7 @@ With each of `clock`, `packets`, `relay`, `responses` and the sent `packets` lef
 
 ## What is left
 
-- If nearly all of one relay's people have bad lines and nobody else has, the reports are those of a chronic relay. `TestRareFaultsHaveTheReportsOfCommonOnes` shows the twins. A provider that has about half of a few rooms can come close to that by chance. Tags tell only if the search for cohorts finds that provider, and it looks for people who are hit together.
+- If nearly all of one relay's people have bad lines and nobody else has, the reports are those of a chronic relay. `TestRareFaultsHaveTheReportsOfCommonOnes` shows the twins. A provider that has about half of a few rooms can come close to that by chance. Tags tell only in the ticket's own room, and an incident does not ask for them. In a room with many relays, few of the 48 witnesses are on the viewer's.
 - A viewer's own short fault on a chronic relay is taken for one of its bouts.
 - The first minute of such a fault is still put on the viewers, if the ticket's span ends there.
 - A host who only sends is told of no episode, as no single bout hits their audience.

@@ -3,6 +3,7 @@ package rules
 import (
 	"slices"
 
+	"example.com/freezeframe/internal/diagnosis/cohort"
 	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/diagnosis/stat"
@@ -136,6 +137,9 @@ func (q *evaluation) heedChronic(findings []chronicFinding) error {
 	for i := range findings {
 		f := &findings[i]
 		f.throughout = q.Throughout(f.group, f.Seconds.Span())
+		if f.network() != "" {
+			f.throughout.Probe.Witnesses = episode.SampledNeighbours
+		}
 		probes = append(probes, f.throughout)
 	}
 	if err := q.Compare(probes, nil, nil); err != nil {
@@ -145,8 +149,16 @@ func (q *evaluation) heedChronic(findings []chronicFinding) error {
 		if f.Control == relayvote.Uncontrolled && f.Compared < tellingWitnesses {
 			continue // so few may all have bad lines, and nobody shows what is usual
 		}
+		hit := f.hitInTurn()
+		if hit != no && f.network() != "" && f.turnover().Spared > 0 {
+			neighbours, err := q.Neighbours(f.throughout, f.facts.Span.From)
+			if err != nil {
+				return err
+			}
+			hit = f.heedNetworks(hit, neighbours)
+		}
 		// A doubt about both the people and the other relays leaves too little to set against the viewer's own marks.
-		if hit := f.hitInTurn(); hit == yes || hit == unknown && f.Control == relayvote.Confined {
+		if hit == yes || hit == unknown && f.Control == relayvote.Confined {
 			f.result = f.judge(hit)
 		}
 	}
@@ -193,7 +205,7 @@ func (f *chronicFinding) ownTrouble() (bouts int, percent int64) {
 
 // hitInTurn is whether the trouble is everybody's on the relay, and not always the same few people's.
 func (f *chronicFinding) hitInTurn() truth {
-	turnover := episode.TurnoverOn(f.facts.Link.Relay, f.facts.From, f.throughout.Answer)
+	turnover := f.turnover()
 	peers := votes{turnover.Hit, turnover.Spared}
 	witnesses := peers.hit + peers.spared
 	if f.RoomsHit < relayvote.LeastChronicRooms {
@@ -204,9 +216,7 @@ func (f *chronicFinding) hitInTurn() truth {
 			return given(peers.atLeast(crowdPercent), true)
 		}
 	}
-	// The neighbours are due as many bouts each as the relay's people have on average, or as the viewer had.
-	ownBouts, _ := f.ownTrouble()
-	dueBouts := max(witnesses*f.Bouts/max(1, f.Compared), witnesses*ownBouts)
+	dueBouts := f.dueBouts(witnesses)
 	hitPercent := stat.Percent(peers.hit, witnesses)
 	fewHit := 2*hitPercent <= f.DuePercent()
 	switch {
@@ -220,6 +230,51 @@ func (f *chronicFinding) hitInTurn() truth {
 		return no
 	}
 	return given(!f.Uneven && 100*hitPercent >= crowdPercent*f.DuePercent(), true)
+}
+
+func (f *chronicFinding) turnover() episode.Turnover {
+	return episode.TurnoverOn(f.facts.Link.Relay, f.facts.From, f.throughout.Answer)
+}
+
+// dueBouts gives some neighbours as many bouts each as the relay's people have on average, or as the viewer had.
+func (f *chronicFinding) dueBouts(neighbours int) int {
+	ownBouts, _ := f.ownTrouble()
+	return max(neighbours*f.Bouts/max(1, f.Compared), neighbours*ownBouts)
+}
+
+// network is the viewer's tag. An episode of a sender's audience has none.
+func (f *chronicFinding) network() string {
+	if f.facts.Viewer == nil {
+		return ""
+	}
+	return f.facts.Viewer.Session.Tags.Get(cohort.NetworkTag)
+}
+
+// heedNetworks corrects hitInTurn by the neighbours' tags. A relay hits its people whatever their provider,
+// so it is not to blame if the viewer's provider's people were hit and those of other providers were spared.
+func (f *chronicFinding) heedNetworks(hitInTurn truth, neighbours []episode.Neighbour) truth {
+	alike, strangers := votes{hit: 1}, votes{} // the viewer is the first
+	for _, n := range neighbours {
+		among := &strangers
+		switch n.Tags.Get(cohort.NetworkTag) {
+		case "":
+			continue
+		case f.network():
+			among = &alike
+		}
+		if n.Hit {
+			among.hit++
+		} else {
+			among.spared++
+		}
+	}
+	switch {
+	case alike.hit <= alike.spared, strangers.spared == 0, strangers.atLeast(2 * privatePercent):
+		return hitInTurn
+	case f.dueBouts(strangers.spared) >= tellingBouts:
+		return no
+	}
+	return unknown
 }
 
 var (
