@@ -12,6 +12,7 @@ it blamed the healthy relay in 129 of 160 tickets and opened 20 false incidents,
 The rule for refused newcomers blamed the relay for one company's firewall in the same way, and no longer does.
 A failed handshake was still taken for a downlink if the reports listed no track, which `brief-failed-handshake` now holds.
 A relay was acquitted by a provider that failed 7 s after it, so a quarter of the trouble elsewhere must now keep step: `relay-before-provider`.
+A tagged provider that had 40% of one relay's viewers and failed them in turn got the relay blamed in 8 of 128 tickets. [The spared neighbours' tags now acquit it](../chronic-relay.md): `provider-in-bouts`.
 
 ## What is open
 
@@ -20,7 +21,6 @@ The counts are of wrong tickets in 16 draws of the kind, on seeds that were draw
 
 | recording | what happened | the answer | wrong | in 4.0.0 |
 | --- | --- | --- | --- | --- |
-| `provider-in-bouts` | A tagged provider has 40% of one relay's viewers, and fails them in turn | the relay | 8 of 128 | 0 |
 | `provider-has-small-rooms` | An untagged provider has 85% of a relay's people, hosts included | the relay, with an incident | 2 of 58 | 2, in another draw |
 | `office-spares-one` | An office is six of seven viewers | the relay | 6 of 46 | 27 |
 | `uplink-and-lossy-viewer` | The host's uplink and one of two viewers' downlinks lose packets together | the relay | 1 of 32 | 1 |

@@ -69,12 +69,15 @@ func TestAStarvedPeerIsStillFoundToBeFarOrNearer(t *testing.T) {
 	}
 }
 
-// One-way messages go over a connection even to the process itself. Replies come in order, so an echo would be back before the call.
+// One-way messages go over a connection even to the process itself. Replies come in order, so an echo would be back before the second call.
+// The first is queued before the connection is made, and so may be ahead of the echo.
 func TestAProcessMeasuresNoDistanceToItself(t *testing.T) {
 	self, other := listen(t, oldSecret), listen(t, oldSecret)
 	c := client(t, ClientConfig{Local: self})
 	for _, s := range []*Server{self, other} {
-		must(c.link(linkKey{s.Addr(), direct, Small}).call(t.Context(), kindCall, "echo", nil))
+		for range 2 {
+			must(c.link(linkKey{s.Addr(), direct, Small}).call(t.Context(), kindCall, "echo", nil))
+		}
 		if echoes := c.distances.to(s.Addr()).echoes; (len(echoes) == 0) != (s == self) {
 			t.Errorf("the echoes are %v where the peer is the process itself: %t", echoes, s == self)
 		}

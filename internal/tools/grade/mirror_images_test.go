@@ -11,9 +11,7 @@ import (
 // All who are ever hit share a tag, and nobody else on the relay has it.
 func TestAProviderWhosePeopleAreHitInTurnIsNotTakenForTheirRelay(t *testing.T) {
 	t.Parallel()
-	if !knownbug.Expect(t, "hit like that again and again") {
-		holdCase(t, "testdata/misjudged/provider-in-bouts")
-	}
+	holdCase(t, "testdata/misjudged/provider-in-bouts")
 }
 
 // The viewer's loss begins 7 s before the provider's, and ends 22 s before it.
