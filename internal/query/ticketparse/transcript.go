@@ -129,6 +129,10 @@ func (m *message) standsApart(name extent, s standing) bool {
 	told := slices.IndexFunc(m.tokens, func(t token) bool { return t.used || plainTrouble(t) })
 	for i := name.end; i < min(len(m.tokens), name.end+longestClause); i++ {
 		t := &m.tokens[i]
+		// A room's id follows, and may have any words and marks, as "Hello World" has.
+		if t.is(roomLabel) {
+			break
+		}
 		greets := t.is(greeting) && !t.used && !t.is(dayPart, alsoName)
 		offersHelp := i < told && t.asks && m.hasKind(m.sentenceOf(extent{i, i + 1}), writer)
 		if greets || offersHelp {
