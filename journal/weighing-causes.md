@@ -94,9 +94,37 @@ A later failure of another relay hid the end of a provider's fault, and a TURN s
 Ten of the old clients' twelve were one relay of three rooms, all hit, so a relay now counts as having spared nobody only from six rooms on. An independent test then showed a relay acquitted by a provider's fault that began 7 s later, so some of the trouble elsewhere must keep step. No new draw followed those two.
 
 The targets of 99.5% and 0.05% are missed. `relay-hits-some` is no better than before, and on some draws 2 to 6 points worse, as more of its fleets are in doubt.
-In that independent test, relays that failed four fifths of 8 to 16 rooms went from 79 right verdicts of 95 to 61, and the rest are `no-control`. The likely cause is the guard for under ten other rooms.
+In that independent test, relays that failed four fifths of 8 to 16 rooms went from 79 right verdicts of 95 to 61, and the rest are `no-control`. [That stays](#two-more-guards).
 
 A control takes about 0.2 ms for 5 relays and 5 ms for 300 that all have trouble. The old one took 0.03 and 2.3 ms.
+
+## Two more guards
+
+A later draw, of 40 seeds from 11,400,000 without tags, had 31 wrong verdicts of 5,320 in `provider-and-relay`, where release 4.0.0 had 9. One fleet had 30 of them.
+A third relay had failed outright during the provider's fault. That hid the provider's victims on it, and those on the remaining relay passed for its spill, so a healthy relay was convicted.
+
+| guard | gain |
+| --- | --- |
+| `othersFaredAlike`: a relay that spared some is in doubt if another failed outright and the rest lost over a third of its share | 31 wrong verdicts became 1, and 13 false incidents 11. Two fleets from 11,500,000 lost all their 34 wrong ones |
+| `fewRoomsBesideAProvider`: so is one that lost all of under ten rooms, while several others lost a quarter of their people in step, a third of them singled out | `provider-has-small-rooms` is `inconclusive` again, though its suspects leave the viewer's line out |
+
+On 40 new seeds from 11,600,000, the two changed no count of the cohorts' 52,882 tickets, with tags or without. So that draw shows that they are cheap, and not that they help.
+They cost 6 right verdicts of 19,350 in six other kinds without tags, all in one fleet of `shared-mixed`. Only the fleets in which a guard changed a control were graded twice.
+
+These were tried and dropped.
+
+- **Asking that the rest kept step and singled people out.** It mended the first fleet, and neither of the next two. Beside an outage the edges are blurred.
+- **Acquitting no relay that lost everybody.** It ended 7 false incidents on senders' uplinks, and cost 244 right verdicts. Doing so only if the others lost under half ended 2, and cost 40. Those incidents remain.
+- **The second guard without the quarter, or with one other relay.** It cost 26 and 14 right verdicts, and gave a false incident.
+- **Convicting a relay that lost three quarters, beside a few calm rooms.** Of the 18 verdicts that the independent test lost, the guard for under ten rooms has 6. The others have 4 rooms to compare with, and a provider's chance is 14 to 15%.
+  The table has new draws of that test, and of its mirror image: a provider with 80% of a relay and 5 to 20% of 4 or 8 other rooms. Each way back brings wrong blame with it.
+
+| | right, of 282 on such relays | wrong, of 384 on such providers |
+| --- | --- | --- |
+| release 4.0.0 | 223 | 141 |
+| as it is | 179 | 6 |
+| without that guard there | 195 | 12 |
+| and convicting from 80% | 201 | 30 |
 
 ## What is left
 

@@ -21,7 +21,7 @@ The counts are of wrong tickets in 16 draws of the kind, on seeds that were draw
 | recording | what happened | the answer | wrong | in 4.0.0 |
 | --- | --- | --- | --- | --- |
 | `provider-in-bouts` | A tagged provider has 40% of one relay's viewers, and fails them in turn | the relay | 8 of 128 | 0 |
-| `provider-has-small-rooms` | An untagged provider has 85% of a relay's people, hosts included | the relay, with an incident | 2 of 58 | 2, in another draw |
+| `provider-has-small-rooms` | An untagged provider has 85% of a relay's people, hosts included | `inconclusive` since [a later guard](../weighing-causes.md#two-more-guards), but without the viewer's line as a suspect | 2 of 58, before that | 2, in another draw |
 | `office-spares-one` | An office is six of seven viewers | the relay | 6 of 46 | 27 |
 | `uplink-and-lossy-viewer` | The host's uplink and one of two viewers' downlinks lose packets together | the relay | 1 of 32 | 1 |
 | `briefly-thrown-out` | The host is thrown out for 2 s | `none`, for some viewers | 1 of 48 | 32 |

@@ -138,6 +138,8 @@ func compareTotals(q Question, reads Seconds, totals []Tally) Control {
 	switch {
 	case provider >= acquitChance && mayAcquit:
 		return Widespread
+	case s.othersFaredAlike(), s.fewRoomsBesideAProvider():
+		return s.doubt()
 	case s.sparedNobody() && provider < likelyChance:
 		return Confined
 	case 1-provider >= convictChance && !s.controlsTooSmall():
@@ -165,10 +167,33 @@ func (s *survey) mayBeAPair() bool {
 		return false
 	}
 	const half, wholeOneIn = 0.5, 4
-	worst, all := s.others[s.worst()][overlapping], s.elsewhere(overlapping)
-	rest := toll{all.rooms - worst.rooms, all.whole - worst.whole, all.singled - worst.singled}
+	worst, rest := s.others[s.worst()][overlapping], s.besideWorst(overlapping)
 	lesser := min(s.own.share(), worst.share())
 	return lesser >= half && 2*rest.share() <= lesser && wholeOneIn*rest.singled < rest.troubled()
+}
+
+// othersFaredAlike reports whether the accused relay spared some, another failed outright, and the rest lost a like share.
+// That outage hides a provider's victims among its own, and those on the rest pass for its spill. So no control is left that was spared.
+func (s *survey) othersFaredAlike() bool {
+	if len(s.others) < 2 || s.own.isOutright() {
+		return false
+	}
+	const oneIn = 3
+	return s.others[s.worst()][overlapping].isOutright() && oneIn*s.besideWorst(overlapping).share() > s.own.share()
+}
+
+// fewRoomsBesideAProvider reports whether the accused relay lost all of a few rooms, while several others lost a quarter of their people in step
+// with it, and many of those beside spared neighbours. A provider of that size need only have a sender in each of the few.
+func (s *survey) fewRoomsBesideAProvider() bool {
+	if len(s.others) < 2 {
+		return false
+	}
+	const quarter, singledOneIn, mostlySteady = 0.25, 3, 0.5
+	inStep := s.elsewhere(together)
+	allOfAFew := s.own.isOutright() && math.Round(s.own.rooms) < leastPooledRooms
+	// What spills over from a brief fault seems to single people out too.
+	singlesOut := inStep.singlesOut() && singledOneIn*inStep.singled >= inStep.troubled() && s.flicker < mostlySteady
+	return allOfAFew && singlesOut && min(inStep.share(), s.besideWorst(together).share()) >= quarter
 }
 
 // sparedNobody reports whether no more of the accused relay's people were spared than reports that straddle a second give.

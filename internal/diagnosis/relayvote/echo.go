@@ -292,6 +292,12 @@ func (s *survey) elsewhere(when timing) (sum toll) {
 	return sum
 }
 
+// besideWorst is elsewhere without the relay that was hit hardest.
+func (s *survey) besideWorst(when timing) toll {
+	worst, all := s.others[s.worst()][when], s.elsewhere(when)
+	return toll{all.rooms - worst.rooms, all.whole - worst.whole, all.singled - worst.singled}
+}
+
 // singlesOut reports whether a toll that is beyond the usual has more people beside spared neighbours than private trouble explains.
 func (t toll) singlesOut() bool {
 	rooms, singled := int64(t.rooms*shareUnits), int64(t.singled*shareUnits)

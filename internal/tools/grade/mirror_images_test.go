@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"example.com/freezeframe/internal/lib/knownbug"
+	"example.com/freezeframe/internal/tools/sim/scenario"
 )
 
 // These rooms are from a second model of getStats(). Each label says what happened, and journal/bugs/mirror-images.md how they were found.
@@ -25,8 +26,17 @@ func TestARelayThatFailsJustBeforeAProviderIsNotTakenForIt(t *testing.T) {
 // It has most hosts too, so it spares hardly anybody in their rooms.
 func TestAProviderThatTakesWholeSmallRoomsIsNotTakenForTheirRelay(t *testing.T) {
 	t.Parallel()
-	if !knownbug.Expect(t, "other rooms on A were hit") {
+	// The relay is not blamed, but the doubt is between it and the host, and leaves the viewer's own line out.
+	if !knownbug.Expect(t, "Inconclusive: either the host's side or relay A") {
 		holdCase(t, "testdata/misjudged/provider-has-small-rooms")
+	}
+}
+
+// These rooms are the simulator's. A third relay fails outright during the provider's fault, and could pass for the source of the trouble elsewhere.
+func TestARelayIsNotBlamedWhileTheOthersFareAlike(t *testing.T) {
+	t.Parallel()
+	for seed, room := range map[uint64]int{11400025: 28, 11500005: 0, 11500011: 2} {
+		holdRightOrInconclusive(t, oneRoomOf(t, "provider-and-relay", seed, room, scenario.Options{NoTags: true}), &Plan{FinalOnly: true})
 	}
 }
 
