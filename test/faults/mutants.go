@@ -284,7 +284,7 @@ var mutants = map[string]mutant{
 		untilFleetsClose, check.OtherRooms,
 	},
 	"control-always-echoed": {
-		patch("diagnosis/relayvote/control.go", "if control != Widespread && own.outnumberedBy(others) {", "if true {"),
+		patch("diagnosis/relayvote/control.go", "if q.Gathering.Empty() || control == Echoed || control == Engulfed {", "if control = Echoed; true {"),
 		untilFleetsClose, check.OtherRooms,
 	},
 	"restarted-gateway-awaited": {

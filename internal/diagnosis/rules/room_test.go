@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 
 	"example.com/freezeframe/internal/diagnosis/rules"
@@ -21,8 +22,10 @@ type testRoom struct {
 	accounts []account.Account
 	lanes    []testLane
 	limits   clock.Span
-	rounds   int
-	probes   int
+	// asking is held for each round, as a jury's tickets ask at once.
+	asking sync.Mutex
+	rounds int
+	probes int
 }
 
 type testLane struct {
@@ -120,6 +123,8 @@ func (r *testRoom) read(ends clock.Span) {
 }
 
 func (r *testRoom) Round(q rules.Question) (answer rules.Answer, _ error) {
+	r.asking.Lock()
+	defer r.asking.Unlock()
 	r.rounds++
 	if answer.Accounts = r.accountsOf(q.People, q.Ends); q.Windows != nil {
 		answer.Windows, r.probes = r.ask(q.Windows), r.probes+len(q.Windows.Probes)

@@ -69,7 +69,11 @@ func (rs *Rooms) build(sessions []*session) (built lanes) {
 }
 
 // deduplicate keeps the first copy of each report. It was late only if every copy was.
+// It writes nothing a second time, as a search for cohorts may be reading the reports by then.
 func (s *session) deduplicate() {
+	if s.isDeduplicated() {
+		return
+	}
 	slices.SortStableFunc(s.reports, func(a, b entry) int { return cmp.Compare(a.seq, b.seq) })
 	kept := s.reports[:0]
 	for _, e := range s.reports {
@@ -80,6 +84,15 @@ func (s *session) deduplicate() {
 		}
 	}
 	s.reports = kept
+}
+
+func (s *session) isDeduplicated() bool {
+	for i := 1; i < len(s.reports); i++ {
+		if s.reports[i-1].seq >= s.reports[i].seq {
+			return false
+		}
+	}
+	return true
 }
 
 // place puts a session's reports in corrected time and into the windows, and returns their stamps.

@@ -15,7 +15,8 @@ import (
 const pageSeconds = 64
 
 // Votes returns what the recording's rooms, and its evidence lines, say of some relays.
-func (rs *Rooms) Votes(ctx context.Context, q *query.VotesQuestion) (*query.Votes, error) {
+// No shard can be out of reach here, so the limits on waiting for one do not apply: a busy machine only takes longer.
+func (rs *Rooms) Votes(_ context.Context, q *query.VotesQuestion) (*query.Votes, error) {
 	votes := new(query.Votes)
 	for _, want := range q.Wants {
 		evidence := relayvote.Evidence{Watermark: clock.Always.To}
@@ -51,7 +52,7 @@ func (rs *Rooms) Votes(ctx context.Context, q *query.VotesQuestion) (*query.Vote
 		}
 		votes.Evidence = append(votes.Evidence, evidence)
 	}
-	return votes, ctx.Err()
+	return votes, nil
 }
 
 // votelessRooms names at least the rooms that a shard would count under one of the made-up relays.
