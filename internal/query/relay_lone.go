@@ -17,6 +17,10 @@ const mostLoneSearches = 8
 // loneMargin, in ms, takes in a fault that drove a room off its relay.
 const loneMargin = 30_000
 
+// longLonePage, in ms, is the span beyond which a page finds a small room's episodes from a headcount, as the room's own pages do, at half the cost.
+// A shorter page may have been opened from an incident, so it finds them as incidents do, and shows the very same seconds.
+const longLonePage = 10 * 60_000
+
 // markLoneRooms has the rooms that had a relay to themselves vote as their shared episodes are judged, as in its incidents.
 // Their votes show neither an outage, which looks like a pause, nor the loss of one track among several.
 // It reports whether it has searched them all.
@@ -32,7 +36,7 @@ func (d *Service) markLoneRooms(ctx context.Context, relay string, votes *relayV
 		if searches > mostLoneSearches {
 			return false, nil
 		}
-		episodes, searched, err := d.affordableEpisodes(ctx, id, during)
+		episodes, searched, err := d.affordableEpisodes(ctx, id, during, span.Length() > longLonePage)
 		if err != nil && !apierr.Is(err, apierr.UnknownRoom) && !apierr.Is(err, apierr.TooLarge) {
 			return false, err
 		}
@@ -46,12 +50,16 @@ func (d *Service) markLoneRooms(ctx context.Context, relay string, votes *relayV
 	return all, nil
 }
 
-func (d *Service) affordableEpisodes(ctx context.Context, room string, span clock.Span) (_ []verdict.Shared, searched bool, _ error) {
+func (d *Service) affordableEpisodes(ctx context.Context, room string, span clock.Span, byHeadcount bool) (_ []verdict.Shared, searched bool, _ error) {
 	v, err := d.visit(ctx, room, View{Span: span})
 	if err != nil {
 		return nil, false, err
 	}
-	s, err := v.look(withSearch | withoutHeadcount)
+	needs := withSearch | withoutHeadcount
+	if byHeadcount {
+		needs = withSearch
+	}
+	s, err := v.look(needs)
 	if err != nil {
 		return nil, false, err
 	}
