@@ -126,6 +126,10 @@ These were tried and dropped.
 | without that guard there | 195 | 12 |
 | and convicting from 80% | 201 | 30 |
 
+## Rooms that have a relay to themselves
+
+The fault harness found a relay that failed all ten of its rooms and was left in doubt, because rooms with a relay to themselves had faults of their own at about that time. Such trouble no longer counts against a relay that spared nobody, unless a quarter of the people elsewhere kept step with it. That guard has not been graded on new seeds.
+
 ## What is left
 
 - A provider that has most of one relay and a few percent of the others, and fails both ways, is hidden in what spills over. It leaves nearly the totals of a relay that fails some of its clients, so one of the two is in doubt or wrong. Tags tell them apart.

@@ -140,7 +140,7 @@ func compareTotals(q Question, reads Seconds, totals []Tally) Control {
 		return Widespread
 	case s.othersFaredAlike(), s.fewRoomsBesideAProvider():
 		return s.doubt()
-	case s.sparedNobody() && provider < likelyChance:
+	case s.sparedNobody() && (provider < likelyChance || s.onlyLoneRoomsEchoed()):
 		return Confined
 	case 1-provider >= convictChance && !s.controlsTooSmall():
 		return Confined
@@ -201,6 +201,19 @@ func (s *survey) fewRoomsBesideAProvider() bool {
 func (s *survey) sparedNobody() bool {
 	const fringeOneIn, byChanceRooms = 25, 5
 	return s.own.rooms > byChanceRooms && s.own.isOutright() && fringeOneIn*s.own.singled < s.own.troubled()
+}
+
+// onlyLoneRoomsEchoed reports whether most of the trouble elsewhere is in rooms that have a relay to themselves, and little of it kept step.
+// Any sender's or relay's fault takes such a room whole. A provider that took every room here would have taken many there at the same moment.
+func (s *survey) onlyLoneRoomsEchoed() bool {
+	const quarter = 0.25
+	var lone float64
+	for _, other := range s.others {
+		if t := other[staggered]; math.Round(t.rooms) <= 1 {
+			lone += t.troubled()
+		}
+	}
+	return 2*lone > s.elsewhere(staggered).troubled() && s.elsewhere(together).share() < quarter
 }
 
 // controlsTooSmall reports whether the accused relay singled people out, and the others have so few rooms that a provider with

@@ -76,6 +76,7 @@ func TestControls(t *testing.T) {
 		"the only two relays fail some, one after the other":     {[]fleet{some, {1, 12, 12, 4, 20, 40}}, Echoed},
 		"two relays fail most together, and spill over":          {[]fleet{{1, 12, 12, 8, 30, 40}, {1, 12, 12, 6, 30, 40}, {1, 12, 4, 10, 30, 40}}, Echoed},
 		"a relay fails some in the middle of a provider's fault": {[]fleet{some, {2, 12, 12, 2, 20, 60}}, Confined},
+		"a relay fails outright as lone rooms have own faults":   {[]fleet{{1, 10, 10, 10, 30, 40}, {6, 1, 1, 10, 30, 40}, {7, 1, 1, 10, 27, 37}, {7, 1, 1, 10, 33, 43}, {relays: 35, rooms: 1}}, Confined},
 		"there is no other relay":                                {[]fleet{some}, Sole},
 	} {
 		question, reads := Question{Relay: "r0", Episode: clock.Span{From: 30_000, To: 40_000}}, Seconds{Next: 45}
