@@ -63,7 +63,10 @@ const uselessCache, ampleCache = 1 << 10, 64 << 20
 // Valid input, however odd, must not make a shard or a question panic, hang or take memory without bound, and comes back as it was sent.
 func TestNoValidInputStopsAShard(t *testing.T) {
 	// This one has a report with the highest seq that waits for its neighbours.
-	t.Run("the last seq", func(t *testing.T) { runOdd(t, newOddInput(88), votesVersion) })
+	// The short run is the race detector's, under which it takes many minutes and allocates more than the product does.
+	if !testing.Short() {
+		t.Run("the last seq", func(t *testing.T) { runOdd(t, newOddInput(88), votesVersion) })
+	}
 	for seed := *oddFirst; seed < oddEnd(); seed++ {
 		version := placement.LatestClusterVersion
 		if seed%4 == 0 {
