@@ -39,6 +39,9 @@ type SenderStats struct {
 	byKind [report.Screen + 1]packetCount
 	// LostUntil is the end of its last report with more than stray loss.
 	LostUntil int64
+	// LosingUntil also counts a loss that is too thin to show in any one report, as behind a cap once the sender has backed off.
+	// The loss surely went on until LostUntil, and was surely over only after LosingUntil.
+	LosingUntil int64
 	// LossUndated says that all of that loss is in reports of hangs that reach far beyond the episode.
 	LossUndated bool
 	HasVoice    bool
@@ -293,7 +296,7 @@ func (t *SenderStats) readLoss(of *report.Sent, p *phases, span clock.Span) {
 		}
 	}
 	usualLost, usualMs = stat.Median(usual), 1_000_000
-	for _, r := range p.until {
+	for i, r := range p.until {
 		sent := sentIn(r, track)
 		if sent == nil {
 			continue
@@ -304,6 +307,9 @@ func (t *SenderStats) readLoss(of *report.Sent, p *phases, span clock.Span) {
 		lostMs += r.Interval().Length()
 		if count(sent.Lost) >= leastExplainPackets {
 			t.LostUntil = max(t.LostUntil, r.At.End)
+		}
+		if count(sent.Lost) >= leastExplainPackets || count(sent.Lost) > 0 && losesThinly(p.until[:i+1], track, usualLost) {
+			t.LosingUntil = max(t.LosingUntil, r.At.End)
 		}
 		// A sender that does not count its packets is taken to send as many as speech does.
 		packets += share(min(mostCount, max(0, sent.Packets.Or(r.Interval().Length()/20))), r.Interval(), span)
@@ -322,6 +328,18 @@ func (t *SenderStats) readLoss(of *report.Sent, p *phases, span clock.Span) {
 		t.Lost += lost
 		t.LossPercent = max(t.LossPercent, min(100, stat.Percent(lost, max(packets, 2*leastExplainPackets))))
 	}
+}
+
+// losesThinly reports whether the last few of some reports each lost only stray packets of a track, and together more than that.
+// The usual rate is in thousandths of a packet a second.
+func losesThinly(reports []*account.Placed, track string, usual int64) bool {
+	var lost, ms int64
+	for _, r := range reports[max(0, len(reports)-thinLossReports):] {
+		if sent := sentIn(r, track); sent != nil && count(sent.Lost) < leastExplainPackets {
+			lost, ms = lost+max(0, count(sent.Lost)), ms+r.Interval().Length()
+		}
+	}
+	return lost-usual*ms/1_000_000 >= leastExplainPackets
 }
 
 func (t *SenderStats) readOutput(track *report.Sent, p *phases, span clock.Span) {

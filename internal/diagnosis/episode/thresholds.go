@@ -171,6 +171,8 @@ const (
 	leastExplainPercent = 3
 	mostExplainPercent  = 6
 	leastExplainPackets = 5
+	// thinLossReports is over how many reports a loss of a few percent adds up to that.
+	thinLossReports = 3
 	// queueMs more round trip, and twice the usual, is a queue on that session's own link.
 	queueMs = 150
 	// A round trip of longRTTMs has a queue in it, on all but a satellite's link. One of half that has, if packets are lost too.

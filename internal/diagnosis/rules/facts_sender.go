@@ -292,7 +292,7 @@ func sendersLinkMayAccount(f *facts) bool {
 // lossEndedEarly: the sender lost packets, but none since well before the episode ended. An outage of its uplink is booked when it is over.
 func lossEndedEarly(f *facts) bool {
 	s := &f.sender
-	return s.Complete && s.LostUntil != 0 && s.LostUntil+lingersMs+f.ErrMs < f.CoreSpan().To && 2*s.LossPercent < f.HarmPercent && !f.Coarse
+	return s.Complete && s.LostUntil != 0 && s.LosingUntil+lingersMs+f.ErrMs < f.CoreSpan().To && 2*s.LossPercent < f.HarmPercent && !f.Coarse
 }
 
 // senderAtSameRelay is senderOnSameRelay, also if its reports stop before the episode.
@@ -354,7 +354,7 @@ func senderMadeFewFrames(f *facts) bool {
 // senderLostLittleEarly: its uplink lost a few packets as the episode began, and the viewers went on losing many for long after.
 func senderLostLittleEarly(f *facts) bool {
 	s := &f.sender
-	early := s.LostUntil != 0 && s.LostUntil+episode.LongMs+f.ErrMs < f.CoreSpan().To && s.LossPercent < strayLossPercent
+	early := s.LostUntil != 0 && s.LosingUntil+episode.LongMs+f.ErrMs < f.CoreSpan().To && s.LossPercent < strayLossPercent
 	return early && s.Complete && senderReported(f) && f.HarmPercent >= spilloverPercent && !senderStarved(f) && !f.Coarse
 }
 
@@ -386,7 +386,7 @@ func senderRecoveredEarly(f *facts) bool {
 	if f.Viewer == nil && f.Outage {
 		return false // an audience's counts do not leave out the wait for a key frame
 	}
-	return s.Complete && !f.Coarse && s.LostUntil != 0 && s.LostUntil+stoppedWithinMs+f.ErrMs < f.CoreSpan().To && f.search.Senders[f.From].ReportedOn(f.Span) && !unfinished(f)
+	return s.Complete && !f.Coarse && s.LostUntil != 0 && s.LosingUntil+stoppedWithinMs+f.ErrMs < f.CoreSpan().To && f.search.Senders[f.From].ReportedOn(f.Span) && !unfinished(f)
 }
 
 // wouldVoteDark: the same fault would leave other rooms dark. It would not if the browsers booked an outage's packets as lost while it lasts.
