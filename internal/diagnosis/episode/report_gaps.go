@@ -58,7 +58,7 @@ func lastReportBy(accounts []account.Account, at int64) (last *account.Placed) {
 	return last
 }
 
-// WorseUnreported reports whether a fault cost most others on the person's relay more than costMs, or may yet,
+// WorseUnreported reports whether a fault cost most others on the person's relay more than costMs, or may have,
 // while the person's reports are missing. One that is part of the judged time does not count.
 func (q *Search) WorseUnreported(judged clock.Span, costMs int64) (bool, error) {
 	u := q.unreported
@@ -66,6 +66,7 @@ func (q *Search) WorseUnreported(judged clock.Span, costMs int64) (bool, error) 
 		return false, nil
 	}
 	series, err := q.await(u.grid)
+	present := max(q.newestReport(), lastSecondOf(&u.grid.Grid, series))
 	series = slices.DeleteFunc(series, func(s window.Series) bool { return s.Relay != u.grid.Relay || !slices.Contains(u.streams, s.Stream) })
 	for i := range series {
 		for j, c := range series[i].Cells {
@@ -83,7 +84,7 @@ func (q *Search) WorseUnreported(judged clock.Span, costMs int64) (bool, error) 
 		var mostMs int64
 		for _, other := range episodes {
 			if other.Span.Overlaps(e.Span) {
-				mostMs += u.mayCost(other, series)
+				mostMs += u.mayCost(other, series, present)
 			}
 		}
 		if mostMs > costMs {
@@ -93,12 +94,23 @@ func (q *Search) WorseUnreported(judged clock.Span, costMs int64) (bool, error) 
 	return false, cmp.Or(err, q.Late())
 }
 
-// mayCost is what an audience's episode lost in the missing time. One that goes on where the audience's reports thin out may last through the rest.
-func (u *unreported) mayCost(e *Episode, series []window.Series) (ms int64) {
+// lastSecondOf is the end of the last second on which anybody in a grid has reported.
+func lastSecondOf(grid *window.Grid, series []window.Series) (end int64) {
+	for _, s := range series {
+		if n := len(s.Cells); n > 0 {
+			end = max(end, secondOf(grid, s.Cells[n-1]).To)
+		}
+	}
+	return end
+}
+
+// mayCost is what an audience's episode lost in the missing time. One that goes on where the audience's reports thin out may have lasted
+// until the present, which is the newest report of anybody's. The rest of a span that is not over has cost nothing yet.
+func (u *unreported) mayCost(e *Episode, series []window.Series, present int64) (ms int64) {
 	for _, gap := range u.missing {
 		ms += e.Cost(gap)
 	}
-	after := clock.Span{From: e.Span.To, To: clock.Always.To}
+	after := clock.Span{From: e.Span.To, To: max(e.Span.To, present)}
 	seenAfter := slices.ContainsFunc(series, func(s window.Series) bool {
 		return s.From == e.From && slices.ContainsFunc(s.Cells, func(c window.Cell) bool {
 			return c.WatchedMs >= leastSharedMs && secondOf(&u.grid.Grid, c).From > after.From

@@ -54,6 +54,9 @@ func (s *Sender) findFailing(stream window.Stream, starved spans) spans {
 	var failing []clock.Span
 	find := s.finder(stream)
 	for _, a := range s.accounts {
+		if gap := s.thrownOutOf(a); !gap.Empty() && isLive(find(lastWithTracks(a))) {
+			failing = append(failing, gap.Cover(lastWithTracks(a).Interval()))
+		}
 		way, on := Link{UsualRTT: leastRTT(a)}, clock.Span{}
 		for i := range a.Reports {
 			r := &a.Reports[i]

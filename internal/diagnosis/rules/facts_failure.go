@@ -389,9 +389,19 @@ func (f *facts) singledOutBeside(from string, counts func(relay string, there vo
 		// If most of the rest were hit for a part of the time, a fault of the sender's reached them all, and singled nobody out.
 		restSpared := there.spared > partly
 		severalHit := there.hit >= episode.Several && there.atLeast(2*privatePercent)
-		if relay != f.found.Culprit && severalHit && restSpared && counts(relay, there) {
+		if relay != f.found.Culprit && severalHit && restSpared && f.keptStepBeyondChance(outcomes) && counts(relay, there) {
 			return true
 		}
 	}
 	return false
+}
+
+// keptStepBeyondChance reports whether those on a relay who were hit together with the episode are more than private trouble gives.
+// A long report or an unsure clock makes "together" mean any of many seconds. They must then outnumber those who had trouble at other times.
+func (f *facts) keptStepBeyondChance(there []window.Outcome) bool {
+	if !vaguelyPlaced(f) {
+		return true
+	}
+	fates := discount{}.sum(there, anywhere)
+	return fates[window.Together] > fates[window.Partly]+fates[window.Grazed]+fates[window.Later]+fates[window.Already]
 }

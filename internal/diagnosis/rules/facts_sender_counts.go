@@ -33,9 +33,11 @@ func senderUnmoved(f *facts) bool {
 // viewersLostPicture: the viewer, or most of an audience's sample, lost the picture's packets at over half the rate of the speech's.
 func viewersLostPicture(f *facts) bool {
 	lostPicture := func(p *episode.PeerLink) bool {
-		_, picture := f.lossAt(p, report.Video)
+		lost, picture := f.lossAt(p, report.Video)
 		_, speech := f.lossAt(p, report.Audio)
-		return picture >= max(strayLossPercent, speech/2)
+		// The seconds at the edges of a brief episode thin its share out.
+		moreThanStray := picture >= strayLossPercent || lost >= fewTellingPackets && 2*picture >= strayLossPercent
+		return moreThanStray && picture >= speech/2
 	}
 	if f.Viewer != nil {
 		return lostPicture(new(f.ViewersLink()))
@@ -140,20 +142,40 @@ func senderWasIgnored(f *facts) bool { return senderStayedInTouch(f) && sentInVa
 // relayBookedWhatItIgnored: the relay answered the sender's checks at their usual pace, and afterwards counted all the packets of that time as lost.
 // A dead uplink carries no checks either. Only a count of responses shows their pace surely enough to overrule a count of loss.
 func relayBookedWhatItIgnored(f *facts) bool {
+	return f.sender.CountsChecks && senderAnsweredAsUsual(f) && outageWasBookedWhole(f)
+}
+
+// outageWasBookedWhole: nothing at all came, and the sender was told that all of it was lost, though they neither waited nor gave their relay up.
+func outageWasBookedWhole(f *facts) bool {
 	// A browser checks more often when answers go missing, so a link that lets a few packets through may keep up the pace.
 	const totalPercent = 98
 	s := &f.sender
 	nothingAtAll := f.Outage && f.Speech && (!f.LossFirst || f.HarmPercent >= totalPercent) && s.LossPercent >= wholePercent
-	inTouch := s.CountsChecks && senderAnsweredAsUsual(f) && !s.CutOff && !s.Delayed()
+	inTouch := !s.CutOff && !s.Delayed()
 	// An unsure clock takes in the answers from before and after a dead uplink.
 	return nothingAtAll && inTouch && !vaguelyTimed(f)
 }
 
+// relayMayHaveBookedWhatItIgnored: the same by a few answers, which is all that shows without a count of responses.
+func relayMayHaveBookedWhatItIgnored(f *facts) bool {
+	if f.sender.CountsChecks {
+		return senderWasAnsweredInOutage(f) && outageWasBookedWhole(f)
+	}
+	// Checks are seconds apart. A round trip that changes in nearly every report wavers without being measured, and overrules no count of loss.
+	const mostPerSecond = 600 // in thousandths
+	answers := f.sender.Answers
+	measured := 1000*max(answers.Due, answers.Seen) <= mostPerSecond*answers.Ms
+	return measured && answered(answers) && answers.Seen >= 1000*tellingAnswers && outageWasBookedWhole(f)
+}
+
+func senderWasAnsweredInOutage(f *facts) bool {
+	answers := f.sender.Answers
+	return answered(answers) && answers.Seen > 1000*tellingAnswers
+}
+
 // senderMayHaveBeenIgnored: the same by a few answers, which is all that shows of a short outage or without a count of responses.
 func senderMayHaveBeenIgnored(f *facts) bool {
-	answers := f.sender.Answers
-	wasAnswered := answered(answers) && answers.Seen > 1000*tellingAnswers
-	return wasAnswered && outageLeftNoMarkAtSender(f) && sentInVain(f) && !cameLate(f)
+	return senderWasAnsweredInOutage(f) && outageLeftNoMarkAtSender(f) && sentInVain(f) && !cameLate(f)
 }
 
 // viewersStayedInTouch: their relay went on answering the viewers too, so both ends of the stream were connected.
@@ -181,6 +203,11 @@ var (
 		name:     ruleDenied.name,
 		sentence: "Inconclusive: either {suspects}, because {audience} got nothing of {sender}, who counted no loss and whose checks the relay went on answering.",
 		missing:  ruleDenied.missing,
+	}
+	ruleMayHaveBookedIt = rule{
+		name:     ruleDenied.name,
+		sentence: "Inconclusive: either {suspects}, because {audience} got nothing of {sender}, whose packets the relay counted as lost while it seems to have answered their checks.",
+		missing:  "the sender's count of the relay's responses, or the relay's own record of what it got",
 	}
 	ruleBursts = rule{
 		name:     ruleMirrored.name,

@@ -164,9 +164,9 @@ func sendersRelayFailedItsSenders(f *facts) bool {
 	}
 	lost := 0
 	for _, from := range f.neighbours() {
-		// The sender is no witness here: if their own link failed both ways, they lost everyone.
+		// The sender can only clear the relay: if their own link failed both ways, they lost everyone.
 		switch audience := f.countWithOwn(from, without(f.From)); {
-		case audience.cleared(), f.gotFurther(from):
+		case audience.cleared(), f.gotFurther(from), audience.hit <= 1 && f.count(from, by(f.From)).cleared():
 			return false
 		case audience.any() && f.whole(f, audience) && f.sameFault(from, audience),
 			!audience.any() && from == f.viewer && viewerLostOwnPackets(f) && senderLostPackets(f):

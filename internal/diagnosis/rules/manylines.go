@@ -63,7 +63,7 @@ func (f *facts) roomAcquits(relay string) bool {
 		there := f.frozeTogether(f.From, on(outcomes[0].Relay))
 		singledOut := there.hit >= episode.Several && there.spared >= episode.Several && there.atLeast(2*privatePercent) && !there.atLeast(100-2*privatePercent)
 		switch {
-		case !singledOut || outcomes[0].Relay == "":
+		case !singledOut || outcomes[0].Relay == "" || !f.keptStepBeyondChance(outcomes):
 		case outcomes[0].Relay == relay:
 			here = true
 		default:

@@ -20,6 +20,11 @@ func blamedRelaySparedNeighbours(f *facts) bool {
 	return f.found.Culprit == f.Link.Relay && neighboursGotItWhole(f)
 }
 
+// blamedRelaySparedOne: that may be luck or a false report, so it counts only beside both of the other two things.
+func blamedRelaySparedOne(f *facts) bool {
+	return f.found.Culprit == f.Link.Relay && f.severe() && f.fates(f.From, on(f.Link.Relay))[window.Clean] == 1
+}
+
 // neighboursGotItWhole: on the viewers' relay, more got the stream whole than are lucky or report falsely.
 func neighboursGotItWhole(f *facts) bool {
 	here := on(f.Link.Relay)
@@ -52,4 +57,10 @@ func (f *facts) hitOnOneNetwork() truth {
 		most = people[f.Viewer.Session.Tags.Get(cohort.NetworkTag)]
 	}
 	return given(tagged > episode.Several, votes{most, tagged - most}.atLeast(wholePercent))
+}
+
+var ruleOneNetwork = rule{
+	name:     rulePartOfRelay.name,
+	sentence: "Inconclusive: either {suspects}, because {audience} were hit, but those are on one network, and {here} went on serving its other rooms.",
+	missing:  rulePartOfRelay.missing,
 }

@@ -88,6 +88,7 @@ var sendersRelaySuspect = suspect{part: sendersRelay, marks: []mark{
 	{"dropped-only-bursts", ruleBursts, uplink, seen(senderLostOnlyBursts, anyOf(neighbourLostOnlyBursts, sendersRelaysRoomsSuffered))},
 	{"picture-lost-on-the-way-in", ruleSenderTroubled, downlink, seen(bothEndsLostOnlyPicture)},
 	{"answered-and-ignored", ruleIgnored, uplink, seen(senderMayHaveBeenIgnored)},
+	{"answered-and-booked", ruleMayHaveBookedIt, uplink, seen(relayMayHaveBookedWhatItIgnored)},
 	{"only-viewer-and-sender-starved", ruleOnlyViewerHit, audienceLinks, seen(ownTicket, not(personHasOwnEpisode), nobodyGotItWhole, senderMayHaveBeenIgnored,
 		anyOf(senderBackedOff, allOf(senderAtSameRelay, not(oneTrackStopped), peersAnswered)))},
 	{"not-seen-to-work", ruleTwinUplink, uplink, hidden(signOfWorkIsUnsure)},

@@ -27,6 +27,7 @@ var downlinkSuspect = suspect{part: viewersDownlink, marks: []mark{
 	{"only-witness-has-own-fault", ruleOnlyViewerHit, localRelay, seen(not(fromOwnReports), not(severalHit), senderClean, onlyViewersLinkFailed)},
 	{"few-people", rulePartOfRelay, localRelay, seen(anyOf(onePersonHit, tooFewPeopleHit, allOf(twoTookTurns, senderClean), allOf(blamedRelayServedOtherRooms, fewQueuedAlone)))},
 	{branchMayBeAnOffice, rulePartOfRelay, localRelay, seen(blamedRelaySparedNeighbours, hitMayBeAnOffice)},
+	{"all-but-one-on-one-network", ruleOneNetwork, localRelay, seen(blamedRelaySparedOne, hitShareANetwork, hitMayBeAnOffice, blamedRelayServedOtherRooms)},
 	{"two-beside-a-spared-sender", ruleTwoViewersHit, localRelay, seen(twoBesideSparedSender, senderClean)},
 	{"some-on-other-relays-too", ruleEchoed, anyRelay, seen(otherRelaysSingledOutInRoom)},
 	{"only-this-call", ruleOneCall, localRelay, seen(restsOnOneCall, otherRoomsClearViewersRelay)},

@@ -101,6 +101,8 @@ const (
 	// Whoever misses secondFaultPercent of the speech that their neighbours got, and tellingPackets of it, has a fault of their own too.
 	secondFaultPercent = 25
 	tellingPackets     = 75
+	// A healthy way does not lose fewTellingPackets of one track in some seconds.
+	fewTellingPackets = 10
 	// Whoever loses plainHarmPercent sees it in every report.
 	plainHarmPercent = 30
 	// Rooms that are hit for most of lastingMs, all at one time, seldom have each their own trouble.

@@ -44,6 +44,25 @@ func TestAHostWhoWaitsItsTurnDoesNotMoveTheBlameToAnotherSender(t *testing.T) {
 	}
 }
 
+// A ticket in words has a span that ends minutes from now. A fault that has just begun is not taken to last until then.
+func TestTheRestOfASpanThatIsNotOverHidesNoWorseEpisode(t *testing.T) {
+	const viewers, now = 6, 55
+	until := map[string]int64{"host": now, "grace": now}
+	for n := range viewers {
+		until[fmt.Sprint("v", n)] = now
+	}
+	until["v0"] = now - 2 // their newest reports are on the way
+	rooms := offline.New(offline.Options{})
+	addHeldRoom(t, rooms, viewers, map[string][2]int64{"host": {20, 35}, "grace": {50, 62}}, until)
+	v, err := rooms.Service().Verdict(t.Context(), "7731", "v0", clock.Span{From: heldStart, To: heldStart + 300_000}, query.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if v.Culprit != "host" {
+		t.Errorf("[%s] %s", v.Rule, v.Sentence)
+	}
+}
+
 // addHeldRoom adds room 7731, in which each sender's uplink is out for some seconds. A viewer in until has reported only so many.
 func addHeldRoom(t *testing.T, rooms *offline.Rooms, viewers int, outages map[string][2]int64, until map[string]int64) {
 	const seconds = 90

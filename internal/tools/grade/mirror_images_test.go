@@ -3,7 +3,6 @@ package grade
 import (
 	"testing"
 
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/tools/sim/scenario"
 )
 
@@ -24,10 +23,7 @@ func TestARelayThatFailsJustBeforeAProviderIsNotTakenForIt(t *testing.T) {
 // It has most hosts too, so it spares hardly anybody in their rooms.
 func TestAProviderThatTakesWholeSmallRoomsIsNotTakenForTheirRelay(t *testing.T) {
 	t.Parallel()
-	// The relay is not blamed, but the doubt is between it and the host, and leaves the viewer's own line out.
-	if !knownbug.Expect(t, "Inconclusive: either the host's side or relay A") {
-		holdCase(t, "testdata/misjudged/provider-has-small-rooms")
-	}
+	holdCase(t, "testdata/misjudged/provider-has-small-rooms")
 }
 
 // These rooms are the simulator's. A third relay fails outright during the provider's fault, and could pass for the source of the trouble elsewhere.
@@ -40,30 +36,22 @@ func TestARelayIsNotBlamedWhileTheOthersFareAlike(t *testing.T) {
 
 func TestAnOfficeThatIsAllButOneViewerIsNotTakenForItsRelay(t *testing.T) {
 	t.Parallel()
-	if !knownbug.Expect(t, "Relay A: 6 of 7 viewers") {
-		holdCase(t, "testdata/misjudged/office-spares-one")
-	}
+	holdCase(t, "testdata/misjudged/office-spares-one")
 }
 
 func TestALossyUplinkBesideALossyViewerIsNotTakenForTheirRelay(t *testing.T) {
 	t.Parallel()
-	if !knownbug.Expect(t, "Relay A: 2 of 2 viewers") {
-		holdCase(t, "testdata/misjudged/uplink-and-lossy-viewer")
-	}
+	holdCase(t, "testdata/misjudged/uplink-and-lossy-viewer")
 }
 
 func TestAnOnlyViewersBriefLossIsNotTakenForTheSendersUplink(t *testing.T) {
 	t.Parallel()
-	if !knownbug.Expect(t, "Host's uplink") {
-		holdCase(t, "testdata/misjudged/brief-mirrored-loss")
-	}
+	holdCase(t, "testdata/misjudged/brief-mirrored-loss")
 }
 
 func TestAViewerNoticesAHostWhoIsBrieflyThrownOut(t *testing.T) {
 	t.Parallel()
-	if !knownbug.Expect(t, "No episode") {
-		holdCase(t, "testdata/misjudged/briefly-thrown-out")
-	}
+	holdCase(t, "testdata/misjudged/briefly-thrown-out")
 }
 
 func TestABriefFailedHandshakeIsNotTakenForADownlink(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query/offline"
 	"example.com/freezeframe/internal/tools/sim/mix"
 	"example.com/freezeframe/internal/tools/sim/scenario"
@@ -68,9 +67,7 @@ func TestSendersCountsAreNotOverread(t *testing.T) {
 
 // The relay ignores a sender for 9 s and then books the gap, and nobody counts its responses.
 func TestARelayThatBrieflyIgnoresASenderIsNotTakenForTheirUplink(t *testing.T) {
-	if !knownbug.Expect(t, "uplink-loss") {
-		holdWithout(t, "responses", "relay-stops-reading", 8580013)
-	}
+	holdWithout(t, "responses", "relay-stops-reading", 8580013)
 }
 
 // The hosts reported every second.
