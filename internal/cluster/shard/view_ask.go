@@ -20,8 +20,30 @@ var ErrNoLane = errors.New("no such lane")
 type Sum struct {
 	Question *scan.Question
 	Answer   scan.Answer
+	// Sightings are those of a verdict's first round.
+	Sightings []Sighting
 	// Err is why a lane did not answer. The question is then put to no more.
 	Err error
+}
+
+// Sighting says that a lane has late reports on a question's time, or sessions of some of the people whose accounts it asks for.
+type Sighting struct {
+	_          struct{} `cbor:",toarray"`
+	Lane, Late int
+	People     []string
+}
+
+// sight runs under the lane's lock.
+func (v *view) sight(q *scan.Question) {
+	v.sighted = nil
+	if q.Coverage == nil || q.Accounts == nil {
+		return
+	}
+	for _, person := range q.Accounts.Participants {
+		if len(v.Roster().Of(person)) > 0 {
+			v.sighted = append(v.sighted, person)
+		}
+	}
 }
 
 // Pause makes a wait for the archive, and can meanwhile let go of something that others need.
@@ -53,7 +75,7 @@ func (s *Shard) AskEach(ctx context.Context, name command.LaneName, sums []*Sum,
 			if sum.Err != nil {
 				continue
 			}
-			v.shard, v.held, v.givenUp = s, h, givenUp
+			v.shard, v.held, v.number, v.givenUp = s, h, name.Number, givenUp
 			if err := v.addTo(sum, pause); err != nil {
 				sum.Err = s.explain(err)
 			}
@@ -100,6 +122,9 @@ func (v *view) addTo(sum *Sum, pause Pause) (err error) {
 	v.shard.tellAsked(v.held, sum.Question, answer)
 	if err := answer.Finish(v.givenUp); err != nil {
 		return err
+	}
+	if sum.Question.Coverage != nil && (answer.Late > 0 || v.sighted != nil) {
+		sum.Sightings = append(sum.Sightings, Sighting{Lane: v.number, Late: answer.Late, People: v.sighted})
 	}
 	sum.Answer.Merge(answer)
 	return nil

@@ -1,0 +1,137 @@
+package fanout
+
+import (
+	"context"
+	"slices"
+
+	"example.com/freezeframe/internal/cluster/placement"
+	"example.com/freezeframe/internal/cluster/shard"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/scan"
+)
+
+// A verdict's first round is a census. It goes to every lane, for the watermark and the coverage, and notes on its way which lanes
+// have the people whom it names, and which have late reports. A later round then goes only to the lanes that can add to its answer:
+// its scope. So the calls of those rounds do not grow with the room.
+//
+// A scope is only a short cut, and the answer is the same as from all lanes. A skipped lane counts with the late reports that it had
+// in the census. Any that it has taken since are not read by this verdict, so they cannot make its rounds disagree.
+
+// census is what the later rounds of a verdict need of its first.
+type census struct {
+	// time is what it read, and people is whom it looked for.
+	time      clock.Span
+	people    []string
+	sightings []shard.Sighting
+	// totals has the parts that come with every answer.
+	totals scan.Answer
+}
+
+// censusKey tells apart the verdicts that share an open room, as the readings of one ticket do.
+type censusKey struct {
+	late        clock.Span
+	complainant string
+}
+
+// takesCensus must be asked before the round, as a node of an earlier release reports no sightings.
+func (r *Router) takesCensus(q *scan.Question) bool {
+	m, _ := r.cluster.Map()
+	return q.Coverage != nil && q.Late != nil && m.ClusterVersion() >= placement.VersionOfRelease5
+}
+
+func (m *room) noteCensus(q *scan.Question, all *heard) {
+	a := &all.Answer
+	taken := &census{time: q.Time(), people: q.Accounted(), sightings: all.sightings}
+	taken.totals = scan.Answer{Lanes: a.Lanes, Resting: a.Resting, Watermark: a.Watermark, Expired: a.Expired}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.censuses == nil {
+		m.censuses = map[censusKey]*census{}
+	}
+	m.censuses[censusKey{*q.Late, q.Coverage.Complainant}] = taken
+}
+
+// censusFor returns the first round of the verdict that a question belongs to, if there is one.
+func (m *room) censusFor(q *scan.Question) *census {
+	if q.Late == nil {
+		return nil
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.censuses[censusKey{*q.Late, q.Whole}]
+}
+
+// panelLanes returns the lanes of a room's panel, if a question's windows are those of the panel only.
+func panelLanes(*command.Room, *scan.Question) (numbers []int, only bool) { return nil, false }
+
+// scope returns, in order, the lanes that a question must go to, or nil for all. The home lane is always among them, as it
+// knows whether the room has been erased.
+func (c *census) scope(info *command.Room, q *scan.Question) []int {
+	panel, ofPanel := panelLanes(info, q)
+	// A lane that was at rest in the census may have sessions of another time.
+	sameTime := c.time.Cover(q.Time()) == c.time
+	if !sameTime || !q.OnlyAccountsAndWindows() || q.Windows != nil && !ofPanel {
+		return nil
+	}
+	numbers := append([]int{0}, panel...)
+	people := q.Accounted()
+	if ofPanel {
+		// A sample of the audience has been drawn from the panel.
+		people = slices.DeleteFunc(people, func(p string) bool { return q.Sessions[p] != nil })
+	}
+	for _, person := range people {
+		if !slices.Contains(c.people, person) {
+			return nil
+		}
+		for _, s := range c.sightings {
+			if slices.Contains(s.People, person) {
+				numbers = append(numbers, s.Lane)
+			}
+		}
+	}
+	slices.Sort(numbers)
+	return slices.Compact(numbers)
+}
+
+// complete makes the answer of some lanes that of all.
+func (c *census) complete(a *scan.Answer, asked []int) {
+	a.Lanes, a.Resting = c.totals.Lanes, c.totals.Resting
+	a.Watermark, a.Expired = min(a.Watermark, c.totals.Watermark), max(a.Expired, c.totals.Expired)
+	for _, s := range c.sightings {
+		if !slices.Contains(asked, s.Lane) {
+			a.Late += s.Late
+		}
+	}
+}
+
+// askScope answers a question from its scope. It returns neither an answer nor an error if all lanes must be asked.
+func (m *room) askScope(ctx context.Context, q *scan.Question) (*scan.Answer, error) {
+	c, asked := m.censusFor(q), m.known()
+	if c == nil {
+		return nil, nil
+	}
+	numbers := c.scope(&asked, q)
+	if numbers == nil {
+		return nil, nil
+	}
+	var shards []uint32
+	for _, number := range numbers {
+		shards = append(shards, asked.ShardOf(number))
+	}
+	slices.Sort(shards)
+	request := m.request(q, asked, slices.Compact(shards))
+	request.Only = numbers
+	some, err := m.read(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if some.Room == nil || some.Room.Home != asked.Home || len(some.Absent) > 0 {
+		return nil, nil // a round on all lanes finds out what has become of the room
+	}
+	info := *m.router.placed(m.id, *some.Room)
+	m.heed(ctx, &info, some.Seen)
+	noteNames(ctx, m.id, q, &some.Answer)
+	c.complete(&some.Answer, numbers)
+	return &some.Answer, m.learn(info, some.Seen)
+}

@@ -1,0 +1,23 @@
+package scan
+
+import (
+	"reflect"
+	"slices"
+)
+
+// Accounted returns the participants whose accounts the question asks for, in a list of its own.
+func (q *Question) Accounted() []string {
+	if q.Accounts == nil {
+		return nil
+	}
+	return slices.Clone(q.Accounts.Participants)
+}
+
+// OnlyAccountsAndWindows reports whether the question asks for nothing else, beside the count of late reports.
+// It names the parts that are allowed, so that a part which is added later is not overlooked.
+func (q *Question) OnlyAccountsAndWindows() bool {
+	rest := *q
+	rest.Accounts, rest.Projected, rest.Whole, rest.Sessions = nil, false, "", nil
+	rest.Windows, rest.Late = nil, nil
+	return reflect.ValueOf(&rest).Elem().IsZero()
+}
