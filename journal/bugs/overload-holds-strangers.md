@@ -25,3 +25,11 @@ That delay is now an accepted one, but only within the five minutes. Writing the
 **What I rejected.** To let the clocks run at once, as they do beside gateways that name their clients, would make late whoever has just moved to one of the two.
 
 **What is left.** A gateway with over 100 sessions still to name says the same as one whose entry the shard has refused, and that stops the clocks with no lapse. It names 400 a second on each shard, so that lasts only while more than that are newly kept waiting.
+
+## The gap before the first tick
+
+`TestAGatewaysFailureDelaysOnlyTheRoomsOfItsSessions` failed once in CI, with a final verdict while the person's edge hung. I first took it for a race in the test, whose allowance is cut to 3 s, but the gateway's clock had stood all along.
+
+A slow tick was noted as a strain only from cluster version 7 on, and the first tick of that version set the version after it had looked at its own gap. If a gateway had been heard before that tick, the gap counted as a time in which the shard was well and in doubt, so the lapse ran through all of it. In a new shard that gap is all of history, and in an upgraded one it can be an outage. Sessions heard before it lost their gateway's clock, and their reports could be late.
+
+The version is now set first. `TestAGapBeforeTheFirstTickOfRelease5UsesUpNoAllowance` has both cases.

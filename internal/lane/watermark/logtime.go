@@ -178,6 +178,10 @@ func (k *Timekeeper) Apply(t Tick) {
 		return
 	}
 	k.LogTime.Now, k.LogTime.Expired = t.Now, max(k.LogTime.Expired, t.Now-t.Retention)
+	// This comes first, so that a gap before this very tick is noted as a strain.
+	if t.Release5 && k.Release5From == 0 {
+		k.Release5From = t.Now
+	}
 	// A gap counts a little, so that a run of gaps cannot stop the watermarks for good.
 	k.Ran += min(since.Length(), maxTickGap)
 	wasDown := since.Length() > maxTickGap
@@ -188,9 +192,6 @@ func (k *Timekeeper) Apply(t Tick) {
 	k.Horizon = max(k.Horizon, k.Outages.Bound(t.Now-Lag))
 	k.endWaitsOfRooms()
 
-	if t.Release5 && k.Release5From == 0 {
-		k.Release5From = t.Now
-	}
 	k.noteHung()
 	k.Lateness, k.Margin, k.advice = t.Lateness, max(t.Margin, k.hungMargin()), nil
 	if k.Lapsing == nil && !t.Earlier {

@@ -137,3 +137,21 @@ func TestAnOverloadHoldsTheWatermarkForAnybodyWhoMayBeWaiting(t *testing.T) {
 		}
 	}
 }
+
+// The first tick of cluster version 7 may follow a gap: that before a new shard's first tick, or an outage.
+// A gateway that was heard before the gap does not show that the shard was well in it.
+func TestAGapBeforeTheFirstTickOfRelease5UsesUpNoAllowance(t *testing.T) {
+	for name, ranBefore := range map[string]int64{"a new shard": 0, "an upgraded shard": 200} {
+		var s shard
+		s.run(ranBefore, true)
+		hold := watermark.Hold{Frontier: start + s.now, Heard: s.LogTime.Now, Gateway: s.Hear(1 << 40)}
+		s.now += 600_000
+		for range 60 { // half the allowance, and past the wait for registrations that the gap held up
+			s.second(250)
+			s.Hear(1 << 40)
+		}
+		if passed := hold.Limit(s.LogTime) - hold.Frontier; passed > 0 {
+			t.Errorf("%s has stopped waiting for %d ms of a session's reports", name, passed)
+		}
+	}
+}
