@@ -5,7 +5,7 @@ It describes the code of its day, and [the manual](../README.md) describes today
 
 This page lists the design decisions. The notes on single bugs have [their own index](bugs/README.md). A new entry needs a line in one of the two, which `go test ./test/docs` checks.
 
-For a first reading, take [rules](rules.md), [watermarks](watermarks.md), [tickets-in-rounds](tickets-in-rounds.md), [forgetful-disks](forgetful-disks.md) and [fault-harness](fault-harness.md).
+For a first reading, take these ten in order: [rules](rules.md), [suspects](suspects.md), [watermarks](watermarks.md), [right-before-quick](right-before-quick.md), [forgetful-disks](forgetful-disks.md), [sealing](sealing.md), [tickets-in-rounds](tickets-in-rounds.md), [real-storm](real-storm.md), [where-the-time-goes](where-the-time-goes.md) and [fault-harness](fault-harness.md).
 
 ## Commits
 

@@ -87,3 +87,15 @@ This comparison is not as clean as was planned:
 With seed 101, 237 digests were compared with `diagnose`, 179 of them final, and none differed. The other runs compared none.
 
 Of the online tickets, 1.2 to 1.5% were `inconclusive` at first, so 99% would be missed even with no refusals. Three in four of those had the rule `worse-unreported`. The person's reports were in for 276 of 400. Another 71 had reloaded with no last report, 39 still gathered theirs, and 12 had no time exchanges.
+
+## Runs that did alternate
+
+A later comparison ran the two builds in turn on one idle machine, with nothing beside them and no check against `diagnose`. Why `a155ddfa` did so much better there than in the table above was not traced.
+
+| seeds 201, 202, 203 | 4.0.0 (`696cfdd0`) | `a155ddfa` |
+| --- | --- | --- |
+| right at once | 29, 30, 19% | 94, 96, 92% |
+| calls with no verdict | 80, 81, 81% | 2.8, 3.0, 4.3% |
+
+The new build took 91 to 111 ms of CPU a ticket, the reports' own cost included, and its median waits were 80, 141 and 253 ms. It refused reports 1,301, 638 and 1,702 times, all but 289 of them outside the measured time.
+Seed 202 gave two wrong verdicts among the tickets that are left out.
