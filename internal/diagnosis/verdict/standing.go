@@ -10,6 +10,8 @@ type Waiting struct {
 	People []Awaited `json:"people"`
 	// Relays are those whose other rooms the verdict reads, and whose own watermarks have not passed.
 	Relays []string `json:"relays,omitempty"`
+	// ReportedTo is when the complainant's newest report ends, or 0 if none of their sessions is open.
+	ReportedTo int64 `json:"-"`
 }
 
 // Awaited is someone who owes reports.

@@ -107,6 +107,9 @@ func (q *Question) Time() clock.Span {
 	if q.Toll != nil {
 		read = read.Cover(q.Toll.Need().Ends)
 	}
+	for _, span := range q.Saved {
+		read = read.Cover(span)
+	}
 	if q.Trouble != nil {
 		for _, span := range q.Trouble.Spans {
 			read = read.Cover(span)
