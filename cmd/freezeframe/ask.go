@@ -32,6 +32,7 @@ func newAskCommand() *cobra.Command {
 		Long: "Ask a running cluster whose side a freeze was on. The ticket names a person, a time and perhaps a room.\n" +
 			"A CSV export of a ticket desk is written back with a verdict on each row.",
 		Example: `  freezeframe ask "Anna, room 7731, around 20:14"
+  freezeframe ask "Anna, room 7731, just now" --wait 5m
   freezeframe ask tickets.csv --tz Europe/Berlin`,
 	}
 	cluster, f := addTargetFlags(cmd), cmd.Flags()
@@ -40,6 +41,7 @@ func newAskCommand() *cobra.Command {
 	asJSON := f.Bool("json", false, "print the API's whole answer")
 	witnesses := f.String("witnesses", "", "`all` lists every witness in the JSON, not just the first 100")
 	f.StringVar(&opt.Participant, "participant", "", "the `id` of the person meant, if the name fits several")
+	wait := f.Duration("wait", 0, "wait so long at most for a provisional verdict to turn final")
 	sheet := addSheetFlags(f)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if sheet.path == "" && isSheet(args) {
@@ -57,6 +59,9 @@ func newAskCommand() *cobra.Command {
 		if !opt.AllWitnesses && *witnesses != "" {
 			return usagef("--witnesses must be all, or absent")
 		}
+		if *wait < 0 || *wait > 0 && sheet.path != "" {
+			return usagef("--wait takes a time such as 3m, and is for one ticket; ask an answered sheet again to refresh it")
+		}
 		client, err := cluster.client()
 		if err != nil {
 			return err
@@ -65,13 +70,33 @@ func newAskCommand() *cobra.Command {
 			return sheet.ask(cmd, client, cmp.Or(*zone, localZone()))
 		}
 		ticket := apiclient.Ticket{Text: strings.Join(args, " "), Zone: cmp.Or(*zone, localZone())}
-		return ask(cmd.Context(), client, ticket, opt, *asJSON, cmd.OutOrStdout())
+		text, err := ask(cmd.Context(), client, ticket, opt, *wait)
+		return printAnswer(text, err, *asJSON, cmd.OutOrStdout())
 	}
 	return cmd
 }
 
-func ask(ctx context.Context, client *apiclient.Client, ticket apiclient.Ticket, opt apiclient.Options, asJSON bool, out io.Writer) error {
-	text, err := client.AskTicketJSON(ctx, ticket, opt)
+// ask returns the API's answer. It follows a provisional verdict for as long as wait.
+func ask(ctx context.Context, client *apiclient.Client, ticket apiclient.Ticket, opt apiclient.Options, wait time.Duration) (text []byte, err error) {
+	if wait > 0 {
+		// "5 minutes ago" must mean the same in each call, whatever this machine's clock says.
+		if ticket.At, err = client.Time(ctx); err != nil {
+			return nil, err
+		}
+	}
+	err = apiclient.Follow(ctx, wait, func(held time.Duration) (_ verdict.Status, err error) {
+		opt.Wait = held
+		if text, err = client.AskTicketJSON(ctx, ticket, opt); err != nil {
+			return "", err
+		}
+		var v verdict.Verdict
+		err = json.Unmarshal(text, &v)
+		return v.Status, err
+	})
+	return text, err
+}
+
+func printAnswer(text []byte, err error, asJSON bool, out io.Writer) error {
 	if refused, ok := errors.AsType[*apierr.Error](err); ok {
 		if asJSON {
 			_ = json.MarshalEncode(jsontext.NewEncoder(out), map[string]any{"error": refused})

@@ -200,7 +200,7 @@ var errNoNodes = errors.New("no node's URL is known")
 // A node that is overloaded, or slow but answering other calls, is as a rule no worse than the rest. A repeat would then
 // only add to the load, so it needs the budget. One that has answered none for all that time is passed over freely.
 func (c *Client) call(ctx context.Context, r request, patience time.Duration) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, max(callTimeout, maxTries*patience))
 	defer cancel()
 	type outcome struct {
 		body []byte

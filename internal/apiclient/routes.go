@@ -51,7 +51,11 @@ func (c *Client) post(ctx context.Context, path, key, field string, in, out any)
 
 // Get reads any route with the agent key, and decodes its JSON into out.
 func (c *Client) Get(ctx context.Context, path string, query url.Values, out any) error {
-	body, err := c.call(ctx, request{method: http.MethodGet, path: path + "?" + query.Encode(), key: c.config.AgentKey}, TicketPatience)
+	return c.get(ctx, path, query, TicketPatience, out)
+}
+
+func (c *Client) get(ctx context.Context, path string, query url.Values, patience time.Duration, out any) error {
+	body, err := c.call(ctx, request{method: http.MethodGet, path: path + "?" + query.Encode(), key: c.config.AgentKey}, patience)
 	if err != nil {
 		return err
 	}

@@ -5,7 +5,9 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
@@ -18,6 +20,9 @@ type Options struct {
 	AllWitnesses bool
 	// Participant settles which of several people a free-text ticket means.
 	Participant string
+	// Wait, of up to 25 s, has a provisional verdict held until its status changes or, if Since is set, it has another digest than that.
+	Wait  time.Duration
+	Since string
 }
 
 // Query returns the parameters that ask for the options.
@@ -28,18 +33,27 @@ func (o Options) Query(query url.Values) url.Values {
 	if o.Participant != "" {
 		query.Set("participant", o.Participant)
 	}
+	if o.Wait > 0 {
+		query.Set("wait", strconv.FormatInt(o.Wait.Milliseconds(), 10))
+	}
+	if o.Since != "" {
+		query.Set("since", o.Since)
+	}
 	return query
 }
+
+// patience keeps a ticket that is held from being put to the next node too.
+func (o Options) patience() time.Duration { return o.Wait + TicketPatience }
 
 // Verdict asks about a participant's worst episode in a span.
 func (c *Client) Verdict(ctx context.Context, room, participant string, span clock.Span, opt Options) (*verdict.Verdict, error) {
 	opt.Participant = participant
-	return c.verdict(ctx, RoomPath(room)+"/verdict", opt.Query(SpanQuery(span)))
+	return c.verdict(ctx, RoomPath(room)+"/verdict", SpanQuery(span), opt)
 }
 
 // Ask asks in free text, such as "Anna, room 7731, around 20:14".
 func (c *Client) Ask(ctx context.Context, text, tz string, opt Options) (*verdict.Verdict, error) {
-	return c.verdict(ctx, "/v1/verdict", opt.Query(url.Values{"q": {text}, "tz": {tz}}))
+	return c.verdict(ctx, "/v1/verdict", url.Values{"q": {text}, "tz": {tz}}, opt)
 }
 
 // Ticket is a free-text ticket with what a ticket desk knows of it. It may be a whole mail.
@@ -68,16 +82,16 @@ func (c *Client) AskTicketJSON(ctx context.Context, t Ticket, opt Options) ([]by
 	if err != nil {
 		return nil, err
 	}
-	body, err = c.call(ctx, request{http.MethodPost, "/v1/verdict?" + opt.Query(url.Values{}).Encode(), c.config.AgentKey, body}, TicketPatience)
+	body, err = c.call(ctx, request{http.MethodPost, "/v1/verdict?" + opt.Query(url.Values{}).Encode(), c.config.AgentKey, body}, opt.patience())
 	if err != nil {
 		return nil, err
 	}
 	return body, confirm(body, "side")
 }
 
-func (c *Client) verdict(ctx context.Context, path string, query url.Values) (*verdict.Verdict, error) {
+func (c *Client) verdict(ctx context.Context, path string, query url.Values, opt Options) (*verdict.Verdict, error) {
 	var v verdict.Verdict
-	if err := c.Get(ctx, path, query, &v); err != nil {
+	if err := c.get(ctx, path, opt.Query(query), opt.patience(), &v); err != nil {
 		return nil, err
 	} else if v.Side == "" {
 		return nil, lacks("side")

@@ -29,6 +29,7 @@ import (
 
 	"example.com/freezeframe/internal/apiclient"
 	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
 )
 
 // questionsAtOnce keeps a storm within the turns that a node gives one room, so that agents' own tickets are not refused.
@@ -37,6 +38,7 @@ const questionsAtOnce = 16
 // Cluster is what answers tickets. An *apiclient.Client is one.
 type Cluster interface {
 	AskTicket(context.Context, apiclient.Ticket) (*verdict.Verdict, error)
+	Verdict(ctx context.Context, room, participant string, span clock.Span, opt apiclient.Options) (*verdict.Verdict, error)
 }
 
 // Config says what a Desk connects.
@@ -59,7 +61,10 @@ type Desk struct {
 	Config
 	queue     *queue
 	questions *semaphore.Weighted
-	metrics   *metrics
+	// holds has a place for each overdue question that the cluster holds, and holding their goroutines.
+	holds   *semaphore.Weighted
+	holding sync.WaitGroup
+	metrics *metrics
 }
 
 // Open loads the queue. Only one process can have it open.
@@ -71,7 +76,7 @@ func Open(config Config) (*Desk, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Desk{Config: config, queue: q, questions: semaphore.NewWeighted(questionsAtOnce), metrics: newMetrics(q)}, nil
+	return &Desk{Config: config, queue: q, questions: semaphore.NewWeighted(questionsAtOnce), holds: semaphore.NewWeighted(heldAtOnce), metrics: newMetrics(q)}, nil
 }
 
 // Close releases the queue, once Run and all webhooks have returned.
@@ -79,6 +84,7 @@ func (d *Desk) Close() error { return d.queue.db.Close() }
 
 // Run works on the queue until the context ends. Whatever it leaves unfinished is taken up as after a crash.
 func (d *Desk) Run(ctx context.Context) {
+	defer d.holding.Wait()
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { d.keepSweeping(ctx) })

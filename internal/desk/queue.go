@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/go-json-experiment/json"
 
+	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/storage/durable"
 )
 
@@ -48,6 +49,8 @@ type entry struct {
 	id string
 	// due is when to work on it, and settled when the note in doubt can no longer be under way.
 	due, settled time.Time
+	// overdue is its question, if the step that has it has found that provisional after it should have been final.
+	overdue *verdict.Reading
 	// waits counts the steps since its last note, and lengthens the pauses between them.
 	waits int
 	// admitted is when this process learnt of it.

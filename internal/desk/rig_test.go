@@ -22,6 +22,8 @@ import (
 	"example.com/freezeframe/internal/desk/vendorapi"
 	"example.com/freezeframe/internal/desk/zendesk"
 	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/bubble"
 )
 
@@ -42,6 +44,8 @@ type rig struct {
 	// These are set before start.
 	limit, callsPerMinute int
 	judge                 func(apiclient.Ticket) (*verdict.Verdict, error)
+	// hold answers an exact ticket that asks to wait.
+	hold func(context.Context, time.Duration) (*verdict.Verdict, error)
 	// network stands between the desk and the vendor. serve passes a request on.
 	network func(r *http.Request, serve func() *http.Response) (*http.Response, error)
 	// crashAt is the step at which the power is cut. A step is a write or a sync of the disk, or either end of a call.
@@ -99,10 +103,20 @@ type transport func(*http.Request) (*http.Response, error)
 
 func (f transport) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
 
-type cluster func(apiclient.Ticket) (*verdict.Verdict, error)
+type cluster struct {
+	ask  func(apiclient.Ticket) (*verdict.Verdict, error)
+	hold func(context.Context, time.Duration) (*verdict.Verdict, error)
+}
 
-func (f cluster) AskTicket(_ context.Context, t apiclient.Ticket) (*verdict.Verdict, error) {
-	return f(t)
+func (c cluster) AskTicket(_ context.Context, t apiclient.Ticket) (*verdict.Verdict, error) {
+	return c.ask(t)
+}
+
+func (c cluster) Verdict(ctx context.Context, _, _ string, _ clock.Span, opt apiclient.Options) (*verdict.Verdict, error) {
+	if c.hold == nil {
+		return nil, &apiclient.Error{Status: http.StatusNotFound, Refusal: apierr.New(apierr.NotFound, "the test has no exact tickets")}
+	}
+	return c.hold(ctx, opt.Wait)
 }
 
 func serve(handler http.Handler, r *http.Request) *http.Response {
@@ -144,13 +158,13 @@ func (r *rig) config(l *life) desk.Config {
 	if r.vendor == "intercom" {
 		config.Vendor = intercom.New(intercom.Config{Config: api, AccessToken: desktest.AccessToken, ClientSecret: desktest.ClientSecret, AdminID: desktest.AdminID})
 	}
-	config.Cluster = cluster(func(t apiclient.Ticket) (*verdict.Verdict, error) {
+	config.Cluster = cluster{hold: r.hold, ask: func(t apiclient.Ticket) (*verdict.Verdict, error) {
 		r.step(l)
 		r.mu.Lock()
 		r.asked = append(r.asked, t)
 		r.mu.Unlock()
 		return r.judge(t)
-	})
+	}}
 	config.FS = errorfs.Wrap(r.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			r.step(l)

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"example.com/freezeframe/internal/diagnosis/verdict"
 )
 
 const (
@@ -39,6 +41,7 @@ func (d *Desk) step(ctx context.Context, batch []*entry) {
 			d.Log.Error("a ticket was given up after a week", "ticket", e.id, "notes", len(e.Told))
 		}
 		e.due = later(e.due, time.Now().Add(min(shortestPause<<min(e.waits-1, 16), longestPause)))
+		defer d.holdOverdue(ctx, e)()
 	}
 	// If this is lost, a note that was written is still in doubt on disk, and is found again.
 	if err := errors.Join(d.queue.release(batch), d.queue.sync()); err != nil {
@@ -146,6 +149,10 @@ func (e *entry) told(reference string) {
 // follow ends the ticket if an answer is final, and otherwise says when to look again.
 func (e *entry) follow(said answer) {
 	e.Done, e.due = said.final, later(said.finalAt, time.Now().Add(finalPause))
+	// Until a ticket has a note, more of the customer's words may come that change the question.
+	if v := said.verdict; v != nil && v.Waiting != nil && len(e.Told) > 0 && !said.finalAt.After(time.Now()) {
+		e.overdue = &verdict.Reading{Room: v.Reading.Room, Participant: v.Reading.Participant, From: v.Reading.From, To: v.Reading.To}
+	}
 	if said.final && len(e.Told) > 0 {
 		e.Judged = said.messages
 	}

@@ -76,7 +76,7 @@ func (s *standing) status() verdict.Status {
 }
 
 func (h *hearing) waiting(culprit string) *verdict.Waiting {
-	w := &verdict.Waiting{Until: h.reads().To, Sessions: h.first.Coverage.Awaited, Relays: h.others.open}
+	w := &verdict.Waiting{Until: h.reads().To, Sessions: h.first.Coverage.Awaited, Relays: h.others.open, ReportedTo: reportedTo(h.first.People)}
 	for _, m := range h.first.Coverage.Named {
 		w.People = append(w.People, verdict.Awaited{Participant: m.Participant, Name: m.Name, Session: m.Session})
 	}

@@ -58,6 +58,8 @@ type Options struct {
 	Now func() time.Time
 	// Asked, if set, is told of each ticket on the last few seconds of a lane, with the number of its sessions and the slot of the ticket's person.
 	Asked func(shard uint32, lane uint64, present int, slot uint32)
+	// Awaited, if set, is told of each session whose gathered reports a ticket waits for.
+	Awaited func(shard uint32, lane uint64, slot uint32)
 	// Damaged is told when bytes on disk fail their checksum outside Apply.
 	Damaged func(shard uint32, err error)
 }

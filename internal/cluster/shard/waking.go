@@ -53,6 +53,13 @@ func (h *held) present() int {
 
 // tellAsked passes on the sessions of a ticket's person, if its span reaches into the time that their clients may not have sent yet.
 func (s *Shard) tellAsked(h *held, q *scan.Question, answer *scan.Answer) {
+	if q.Hurry && s.opt.Awaited != nil {
+		for _, participant := range q.People {
+			for _, slot := range h.toWake(participant) {
+				s.opt.Awaited(s.id, h.id, slot)
+			}
+		}
+	}
 	c := q.Coverage
 	if s.opt.Asked == nil || answer == nil || len(answer.People) == 0 || c == nil || c.Complainant == "" {
 		return
@@ -60,10 +67,15 @@ func (s *Shard) tellAsked(h *held, q *scan.Question, answer *scan.Answer) {
 	if now := s.LogTime().Now; c.Ends.To < now-gatheredFor || c.Ends.From > now+gatheredFor {
 		return
 	}
-	h.mu.RLock()
-	present, slots := h.lane.Present(), h.lane.Reporting(c.Complainant)
-	h.mu.RUnlock()
-	for _, slot := range slots[max(0, len(slots)-wokenSessions):] {
-		s.opt.Asked(s.id, h.id, present, slot)
+	for _, slot := range h.toWake(c.Complainant) {
+		s.opt.Asked(s.id, h.id, h.present(), slot)
 	}
+}
+
+// toWake returns the slots of a participant's latest sessions that may still report.
+func (h *held) toWake(participant string) []uint32 {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	slots := h.lane.Reporting(participant)
+	return slots[max(0, len(slots)-wokenSessions):]
 }

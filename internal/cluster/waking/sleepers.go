@@ -8,12 +8,16 @@ import (
 
 // Sleepers is a gateway's part: the sessions that it serves, by lane.
 type Sleepers struct {
-	raised chan struct{}
-	began  time.Time
+	raised, hurry chan struct{}
+	began         time.Time
+	// awaitedUntil is the latest time in awaited.
+	awaitedUntil atomic.Int64
 
 	mu     sync.Mutex
 	lanes  map[Lane]*lists
 	alarms alarms
+	// awaited has the sessions that tickets wait for, and until how long after the Sleepers began.
+	awaited map[*Sleeper]time.Duration
 }
 
 // listSlots neighbouring slots share a list, so that finding one session does not touch a keynote's audience.
@@ -47,7 +51,10 @@ func listOf(slot uint32) int { return 1 + int(slot/listSlots) }
 
 // NewSleepers returns an empty set. Nobody is woken unless it runs.
 func NewSleepers() *Sleepers {
-	return &Sleepers{raised: make(chan struct{}, 1), began: time.Now(), lanes: map[Lane]*lists{}, alarms: alarms{}}
+	return &Sleepers{
+		raised: make(chan struct{}, 1), hurry: make(chan struct{}, 1), began: time.Now(),
+		lanes: map[Lane]*lists{}, alarms: alarms{}, awaited: map[*Sleeper]time.Duration{},
+	}
 }
 
 // Join adds a session. Wake, which must not block, is called from another goroutine when it has become Awake.
@@ -63,6 +70,7 @@ func (s *Sleepers) Leave(one *Sleeper) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.unlink(one)
+	s.stopAwaiting(one)
 }
 
 // Sends notes that a session has a track of its own.
@@ -144,19 +152,30 @@ func (s *Sleepers) hear(c call, now time.Time) {
 		return
 	}
 	for list, one := range lane.first {
-		if list > 0 && c.Whom != witnesses && (c.Whom != person || list != listOf(c.N)) {
+		if !c.concerns(list) {
 			continue
 		}
 		for ; one != nil; one = one.next {
-			if c.isFor(one) {
-				s.rouse(one, now)
+			if !c.isFor(one) {
+				continue
+			}
+			s.rouse(one, now)
+			if c.Whom == awaitedPerson {
+				s.await(one, now)
 			}
 		}
 	}
 }
 
+func (c call) isForOne() bool { return c.Whom == person || c.Whom == awaitedPerson }
+
+// concerns reports whether a list may have a session that the call is for.
+func (c call) concerns(list int) bool {
+	return list == 0 || c.Whom == witnesses || c.isForOne() && list == listOf(c.N)
+}
+
 func (c call) isFor(one *Sleeper) bool {
-	if c.Whom == person {
+	if c.isForOne() {
 		return one.slot == c.N
 	}
 	return one.sends || c.Whom == witnesses && one.slot%max(c.N, 1) == 0

@@ -121,6 +121,31 @@ func TestOnlyANewFaultIsToldAtOnce(t *testing.T) {
 	})
 }
 
+func TestASessionThatATicketWaitsForIsToldAtOnceAndAwaitedUntilItDelivers(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := newHall(300)
+		h.awake()
+		h.Asked(lane.shard(), lane.id(), 300, 200)
+		time.AfterFunc(time.Millisecond, func() { h.Awaited(lane.shard(), lane.id(), 200) })
+		began := time.Now()
+		if _, _ = h.await(t.Context(), &h.heard); time.Since(began) != time.Millisecond {
+			t.Errorf("it was told after %v", time.Since(began))
+		}
+		gateway, now := h.gateway, time.Now()
+		if got := h.awake(); !slices.Equal(got, []int{200}) || !gateway.AnyAwaited(now) || len(gateway.Hurry()) == 0 {
+			t.Errorf("%v are awake, and awaited is %t", got, gateway.AnyAwaited(now))
+		}
+		if gateway.Delivers(&h.sessions[201], now) || !gateway.Delivers(&h.sessions[200], now) || gateway.AnyAwaited(now) {
+			t.Error("its own message alone must end the wait")
+		}
+		h.Awaited(lane.shard(), lane.id(), 7)
+		h.awake()
+		if time.Sleep(awaitedFor); gateway.AnyAwaited(time.Now()) {
+			t.Error("a silent session is awaited for good")
+		}
+	})
+}
+
 func TestThoseWhoHaveLeftAreForgotten(t *testing.T) {
 	s, all, woken := NewSleepers(), make([]Sleeper, 5), [5]bool{}
 	for i := range all {

@@ -163,7 +163,7 @@ func (f *gateway) serve(ctx context.Context, socket net.Listener, member *node.N
 	defer batcher.Close()
 	state := &health{member: member, joined: time.Now()}
 	f.api.Rooms, f.api.Reports, f.api.Cluster, f.api.Ready = rooms{member.Router, member}, batcher, operated{member.Route, member}, state.ready
-	f.api.Eraser, f.api.Judges = member.Eraser, member.Router
+	f.api.Eraser, f.api.Judges, f.api.Stopping = member.Eraser, member.Router, ctx.Done()
 	clock := clusterClock{f.Now, member.Route}
 	f.api.Patient, f.api.Now = listener.Rested, clock.now
 	f.api.Session = func(token string) (command.Address, time.Time, error) { return clock.session(f.api.Keys, token) }

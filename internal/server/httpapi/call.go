@@ -34,6 +34,8 @@ type call struct {
 	looksUp, withheld bool
 	// admission is how long it took to find out who calls, which for a sign-in means asking the cluster.
 	admission time.Duration
+	// held is how long it waited because its caller asked for that, which is no part of the time to answer.
+	held time.Duration
 }
 
 // handler answers a call, or returns the error to answer with.
@@ -74,7 +76,7 @@ func (s *Server) serve(rt endpoint) http.Handler {
 		if c.withheld {
 			refuseUnrecorded(w)
 		}
-		seconds.Observe(time.Since(start).Seconds())
+		seconds.Observe((time.Since(start) - c.held).Seconds())
 		if errors.Is(err, errCutShort) {
 			panic(http.ErrAbortHandler)
 		}

@@ -16,6 +16,7 @@ import (
 	"example.com/freezeframe/internal/ingest"
 	"example.com/freezeframe/internal/ingest/ingesttest"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/query/offline"
@@ -33,6 +34,8 @@ type fake struct {
 	roundTrip time.Duration
 	// noWrites and noNotes make PutNote and Notes fail.
 	noWrites, noNotes atomic.Bool
+	// onAnswer, if set, may change each answer of a room. Questions and additions then take turns.
+	onAnswer func(*scan.Question, *scan.Answer) error
 
 	mu       sync.Mutex
 	sessions [][2]string // room and session, by slot
@@ -54,7 +57,29 @@ func (f *fake) Open(ctx context.Context, room string) (query.Room, error) {
 	if err := f.onOpen(ctx); err != nil {
 		return nil, err
 	}
-	return f.Rooms.Open(ctx, room)
+	if f.onAnswer == nil {
+		return f.Rooms.Open(ctx, room)
+	}
+	return liveRoom{f, room}, nil
+}
+
+type liveRoom struct {
+	*fake
+	id string
+}
+
+func (r liveRoom) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	room, err := r.Rooms.Open(ctx, r.id)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := room.Ask(ctx, q)
+	if err != nil {
+		return nil, err
+	}
+	return answer, r.onAnswer(q, answer)
 }
 
 func (f *fake) Register(_ context.Context, room string, sessions []report.Session) (addresses []command.Address, err error) {

@@ -25,11 +25,10 @@ type ruling struct {
 }
 
 func (s *Server) answerTicket(w http.ResponseWriter, c *call, t *ticket) error {
-	return s.ticketRefusals.pace(c.Context(), func() error { return s.sendVerdict(w, c, t) })
-}
-
-// sendVerdict sends a ticket's verdict, wherever that is heard.
-func (s *Server) sendVerdict(w http.ResponseWriter, c *call, t *ticket) error {
+	waits, err := c.waiting()
+	if err != nil {
+		return err
+	}
 	send := func(r *ruling) error {
 		countVerdict(r.Side, r.Status)
 		return compressed(w, c, func(w http.ResponseWriter) error {
@@ -37,15 +36,29 @@ func (s *Server) sendVerdict(w http.ResponseWriter, c *call, t *ticket) error {
 			return nil
 		})
 	}
+	return s.ticketRefusals.pace(c.Context(), func() error {
+		if waits.atMost == 0 || s.isStopping() {
+			return s.ruleAnywhere(c.Context(), t, c.about, send)
+		}
+		r, err := s.holdTicket(c, t, waits)
+		if err != nil {
+			return err
+		}
+		return send(r)
+	})
+}
+
+// ruleAnywhere is rule, for a ticket that a judge may hear in this gateway's place.
+func (s *Server) ruleAnywhere(ctx context.Context, t *ticket, about func(*verdict.Reading), use func(*ruling) error) error {
 	judge := ""
 	if s.Judges != nil && !t.Options.AllWitnesses { // a million witnesses are too many to pass on
 		judge = s.Judges.JudgeFor(t.Room)
 	}
 	if judge == "" {
-		return s.rule(c.Context(), t, c.about, send)
+		return s.rule(ctx, t, about, use)
 	}
 	return s.gates.tickets.wait(t.Room, func() error {
-		ctx, cancel := context.WithTimeout(c.Context(), s.patience(t))
+		ctx, cancel := context.WithTimeout(ctx, s.patience(t))
 		defer cancel()
 		encoded, err := s.Judges.Forward(ctx, judge, cborenc.Marshal(t), func(ctx context.Context) ([]byte, error) { return s.encodedRuling(ctx, t) })
 		if err != nil {
@@ -55,8 +68,8 @@ func (s *Server) sendVerdict(w http.ResponseWriter, c *call, t *ticket) error {
 		if err := cborenc.Unmarshal(encoded, &r); err != nil {
 			return err
 		}
-		c.about(r.Reading)
-		return send(&r)
+		about(r.Reading)
+		return use(&r)
 	})
 }
 

@@ -28,9 +28,8 @@ type gate struct {
 	mu      sync.Mutex
 	rooms   map[string]*roomQueue
 	present int // running and queued
-	// waiting counts the work in wait, by room and in all.
-	waiting    map[string]int
-	allWaiting int
+	// waiting is the work in wait.
+	waiting roomShares
 }
 
 type roomQueue struct {
@@ -66,29 +65,49 @@ const (
 )
 
 func newGate(work string, limit admission) *gate {
-	return &gate{work: work, limit: limit, gauge: admitted.WithLabelValues(work), turns: make(chan struct{}, limit.turns), rooms: map[string]*roomQueue{}, waiting: map[string]int{}}
+	return &gate{work: work, limit: limit, gauge: admitted.WithLabelValues(work), turns: make(chan struct{}, limit.turns), rooms: map[string]*roomQueue{}, waiting: roomShares{most: mostWaiting}}
 }
 
 // wait runs work that mostly waits for other processes. That takes no turn, and is bounded only for its memory's sake.
 func (g *gate) wait(room string, work func() error) error {
-	fits := g.countWaiting(room, 1)
-	defer g.countWaiting(room, -1)
-	if !fits {
+	if !g.waiting.take(room) {
 		return g.roomBusy()
 	}
+	defer g.waiting.giveBack(room)
 	return work()
 }
 
-// countWaiting reports whether the room then holds no more than is still free.
-func (g *gate) countWaiting(room string, more int) (fits bool) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.waiting[room] += more
-	g.allWaiting += more
-	if g.waiting[room] == 0 {
-		delete(g.waiting, room)
+// roomShares has so many places. A room holds no more of them than are still free, so a flood on one leaves some for the others.
+type roomShares struct {
+	most int
+
+	mu     sync.Mutex
+	byRoom map[string]int
+	all    int
+}
+
+func (r *roomShares) take(room string) (fits bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.byRoom[room]+1 > r.most-r.all-1 {
+		return false
 	}
-	return g.waiting[room] <= mostWaiting-g.allWaiting
+	if r.byRoom == nil {
+		r.byRoom = map[string]int{}
+	}
+	r.byRoom[room]++
+	r.all++
+	return true
+}
+
+func (r *roomShares) giveBack(room string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.byRoom[room]--
+	r.all--
+	if r.byRoom[room] == 0 {
+		delete(r.byRoom, room)
+	}
 }
 
 // pass runs work when its turn comes, or refuses with the reason.

@@ -60,7 +60,7 @@ const (
 )
 
 // gates admit each kind of work apart, so that none can use up another's turns.
-type gates struct{ tickets, timelines, registrations, posts, exports, upkeep, members, vouches *gate }
+type gates struct{ tickets, rehearings, timelines, registrations, posts, exports, upkeep, members, vouches *gate }
 
 // ticketTurns lets three nodes of 8 cores hear 100,000 tickets a minute on one room, at half a second each.
 func ticketTurns(cores int) int { return max(16*cores, min(64*cores, 512)) }
@@ -70,8 +70,10 @@ func newGates() gates {
 	return gates{
 		// Tickets wait for other nodes, so there are many turns to a core, but each more slows all that have one.
 		// The wait outlasts an election, and still leaves a ticket half a second to be judged in.
-		tickets:   newGate("tickets", admission{turns: ticketTurns(cores), queue: 1024, shortQueue: 32 * cores, adapts: true, wait: 1300 * time.Millisecond}),
-		timelines: newGate("timelines", admission{turns: max(8, 2*cores), queue: 128, wait: 2 * time.Second}),
+		tickets: newGate("tickets", admission{turns: ticketTurns(cores), queue: 1024, shortQueue: 32 * cores, adapts: true, wait: 1300 * time.Millisecond}),
+		// Held tickets pass this gate before that one, each time but the first. They never fill its queue, and take a small part of its turns.
+		rehearings: newGate("hearings of held tickets", admission{turns: ticketTurns(cores) / 4, queue: mostHeld(cores), wait: releaseWait}),
+		timelines:  newGate("timelines", admission{turns: max(8, 2*cores), queue: 128, wait: 2 * time.Second}),
 		// A registration waits for an fsync. A million in a minute, sent one by one to one gateway, need about 2,000 of a room's turns.
 		registrations: newGate("registrations", admission{turns: 8192, queue: 4096, wait: 2 * time.Second}),
 		// A post holds its turn until it is committed, which takes 150 ms when a flood fills the cores. The turns must be enough

@@ -8,7 +8,7 @@ import (
 var (
 	requestSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
 		Name:    "freezeframe_http_request_seconds",
-		Help:    "Time to answer or refuse a request, queueing included. The routes verdict, ask and ask_in_body are the tickets.",
+		Help:    "Time to answer or refuse a request, queueing included, but not a ticket's wait. The routes verdict, ask and ask_in_body are the tickets.",
 		Buckets: []float64{.001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2, 5, 30},
 	}, []string{"route"})
 	refusals = promauto.NewCounterVec(prometheus.CounterOpts{

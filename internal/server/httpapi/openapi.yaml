@@ -222,6 +222,8 @@ paths:
         - {name: participant, in: query, description: "Whom the ticket is about, whatever names it has.", schema: {type: string}}
         - {name: room, in: query, description: "The room, whatever rooms the ticket names.", schema: {type: string}}
         - {$ref: "#/components/parameters/witnesses"}
+        - {$ref: "#/components/parameters/wait"}
+        - {$ref: "#/components/parameters/since"}
       responses:
         "200": {$ref: "#/components/responses/Verdict"}
         default: {$ref: "#/components/responses/Error"}
@@ -233,6 +235,8 @@ paths:
         A body also keeps names out of the logs of proxies.
       parameters:
         - {$ref: "#/components/parameters/witnesses"}
+        - {$ref: "#/components/parameters/wait"}
+        - {$ref: "#/components/parameters/since"}
       requestBody:
         required: true
         content:
@@ -262,6 +266,8 @@ paths:
         - {$ref: "#/components/parameters/to"}
         - {$ref: "#/components/parameters/culprit"}
         - {$ref: "#/components/parameters/witnesses"}
+        - {$ref: "#/components/parameters/wait"}
+        - {$ref: "#/components/parameters/since"}
       responses:
         "200": {$ref: "#/components/responses/Verdict"}
         default: {$ref: "#/components/responses/Error"}
@@ -1034,6 +1040,8 @@ components:
     optionalTo: {name: to, in: query, description: Not included in the span., schema: {$ref: "#/components/schemas/Time"}}
     step: {name: step, in: query, description: "Whole seconds in milliseconds, for up to 3,600 steps. The default is 1 s for up to 15 minutes, and then 2, 5, 10 or 30 s.", schema: {type: integer}}
     witnesses: {name: witnesses, in: query, description: List every witness and not just the first 100., schema: {type: string, enum: [all]}}
+    wait: {name: wait, in: query, description: "Hold a provisional verdict for up to so many milliseconds, until its status changes, or its digest differs from `since`. The answer is then the verdict as it stands. A process that holds too many tickets answers 429.", schema: {type: integer, minimum: 0, maximum: 25000}}
+    since: {name: since, in: query, description: "With `wait`: the digest that you have. Without it, only a change of status ends the wait.", schema: {type: string, pattern: "^[0-9a-f]{32}$"}}
     culprit: {name: culprit, in: query, description: "For episodes that overlap: judge the worst of those that blame this participant or relay. If none does, it changes nothing.", schema: {$ref: "#/components/schemas/Id"}}
 
   responses:

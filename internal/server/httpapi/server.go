@@ -17,6 +17,7 @@ import (
 	"example.com/freezeframe/internal/ingest"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/watermark"
+	"example.com/freezeframe/internal/lib/runtimetune"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/server/audit"
 	"example.com/freezeframe/internal/server/auth"
@@ -73,6 +74,8 @@ type Config struct {
 	Judges Judges
 	// Ready says why this process should not be sent work, if it should not.
 	Ready func() error
+	// Stopping, if set, is closed as the process begins to shut down. The tickets that it holds are then answered.
+	Stopping <-chan struct{}
 	// Patient, if set, says whether the post with this context may wait for others.
 	Patient func(context.Context) bool
 
@@ -119,6 +122,7 @@ type Server struct {
 	registered      registered
 	memory          *query.Memory
 	finals          *finals
+	watches         *watches
 
 	postRefusals, ticketRefusals *refusalPacer
 }
@@ -128,6 +132,7 @@ func New(config Config) *Server {
 	config.TicketWait = cmp.Or(config.TicketWait, DefaultTicketWait)
 	s := &Server{Config: config, service: query.New(config.Rooms, config.Now), gates: newGates(), finals: newFinals(config.Rooms)}
 	s.postRefusals, s.ticketRefusals = newRefusalPacer(), newRefusalPacer()
+	s.watches = newWatches(s.service, runtimetune.Cores())
 	s.mux, s.memory = s.newMux(), query.NewMemory(query.DefaultMemory)
 	return s
 }

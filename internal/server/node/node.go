@@ -221,7 +221,8 @@ func (n *Node) join(ctx, running context.Context, config Config) (err error) {
 		Chores: map[string]func() error{"write its audit log": config.Audit.Failure, "finish a vouch": n.vouches.Failure},
 		Machines: machines{
 			History: history.Options{Archive: n.archive, Stopping: running}, SealEvery: config.SealEvery, Shipper: blocks, Sealing: background.NewTurns(background.Sealing),
-			Windows: shard.NewWindowCache(shard.WindowCacheBytes(debug.SetMemoryLimit(-1))), Budget: shard.NewBudget(debug.SetMemoryLimit(-1)), Now: config.Now, Damaged: n.damaged, Asked: n.board.Asked,
+			Windows: shard.NewWindowCache(shard.WindowCacheBytes(debug.SetMemoryLimit(-1))), Budget: shard.NewBudget(debug.SetMemoryLimit(-1)), Now: config.Now, Damaged: n.damaged,
+			Asked: n.board.Asked, Awaited: n.board.Awaited,
 		},
 	}
 	if config.Founder != nil {

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/freezeframe/internal/apiclient"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/tools/load/tally"
@@ -13,8 +14,12 @@ import (
 )
 
 const (
-	// consolePoll is how often the console asks again about a provisional verdict.
+	// consolePoll is how often a console that polls asks again about a provisional verdict.
 	consolePoll = 2 * time.Second
+	// A console that waits does so for consoleWait at a time. With consoleCrowd witnesses to a decided verdict, it waits only for the status.
+	consoleWait, consoleCrowd = 10 * time.Second, 1000
+	// waitingPermille of the consoles wait, as today's does. The others poll, like that of release 4.0.0 and callers' own programs.
+	waitingPermille = 500
 	// Any other caller asks again after firstRetry, and then waits half as long again each time, up to longestRetry.
 	firstRetry, longestRetry = 2 * time.Second, 15 * time.Second
 	// impatientRetry is how soon a caller that ignores Retry-After follows up a refusal.
@@ -35,8 +40,10 @@ type stormTicket struct {
 
 // caller is the program through which a ticket is asked.
 type caller struct {
-	// A console polls until the verdict is final, and may load the timeline once. The others stop at the first verdict that decides.
+	// A console follows the verdict until it is final, and may load the timeline once. The others stop at the first verdict that decides.
 	console, timeline bool
+	// waits says that a console has its calls held. Servers that ignore that get its calls as often as those of one that polls.
+	waits bool
 	// impatient says that it ignores Retry-After.
 	impatient bool
 }
@@ -56,7 +63,10 @@ func anyCallerShares(seed uint64, twist mix.Twist) callerShares {
 func (s callerShares) draw(key dice.Key) caller {
 	d := key.Roll()
 	console := d.Chance(s.console)
-	return caller{console: console, timeline: console && d.Chance(s.timeline), impatient: !console && d.Chance(s.impatient)}
+	return caller{
+		console: console, timeline: console && d.Chance(s.timeline), impatient: !console && d.Chance(s.impatient),
+		waits: console && d.Chance(waitingPermille),
+	}
 }
 
 // askStorm asks this part's share of the storm's tickets, each at its own time, and follows them up until the measured time ends.
@@ -81,7 +91,7 @@ func (c *conductor) follow(ctx context.Context, t *stormTicket) {
 	for due, text := time.UnixMilli(t.Due), t.Text; ; {
 		call := &ticket{
 			room: t.Room, participant: t.Participant, span: clock.Span{From: t.From, To: t.To}, text: text,
-			due: due.UnixMilli(), drawn: t.AsOf(due.UnixMilli()),
+			due: due.UnixMilli(), drawn: t.AsOf(due.UnixMilli()), options: t.nextOptions(c.plan.End().Sub(due)),
 		}
 		c.call(ctx, call, due)
 		t.calls = append(t.calls, call)
@@ -100,6 +110,22 @@ func (c *conductor) follow(ctx context.Context, t *stormTicket) {
 	}
 }
 
+// nextOptions returns what the caller's next call asks to wait for, with some of the measured time left.
+func (t *stormTicket) nextOptions(left time.Duration) (opt apiclient.Options) {
+	if !t.caller.waits || len(t.calls) == 0 {
+		return opt
+	}
+	v := t.calls[len(t.calls)-1].verdict
+	if v == nil {
+		return opt
+	}
+	opt.Wait = min(consoleWait, left)
+	if v.Side == verdict.Inconclusive || v.WitnessCount < consoleCrowd {
+		opt.Since = v.Digest
+	}
+	return opt
+}
+
 // nextCall returns when the caller asks again, if it does.
 func (t *stormTicket) nextCall(now time.Time) (due time.Time, again bool) {
 	last := t.calls[len(t.calls)-1]
@@ -114,6 +140,8 @@ func (t *stormTicket) nextCall(now time.Time) (due time.Time, again bool) {
 		return now.Add(max(backoff, last.retryAfter)), true
 	case v.Status != verdict.Provisional:
 		return now, false
+	case t.caller.waits && last.wait >= apiclient.FollowEvery:
+		return now, true
 	case t.caller.console:
 		return now.Add(consolePoll), true
 	case v.Side == verdict.Inconclusive:

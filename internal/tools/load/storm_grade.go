@@ -173,12 +173,12 @@ func (c *conductor) countStorm() {
 	}
 }
 
-// waitOrNever is the call's wait, which is endless if it got no verdict, or one that differs from diagnose.
+// waitOrNever is the call's wait beyond what it asked for, which is endless if it got no verdict, or one that differs from diagnose.
 func (t *ticket) waitOrNever() time.Duration {
 	if t.verdict == nil || t.outcome == tally.Differs {
 		return tally.Never
 	}
-	return t.wait
+	return t.wait - t.options.Wait
 }
 
 // kindsOf names the kinds of ticket among which a first wait is counted. They have targets of their own, or show why the slowest are slow.
@@ -188,10 +188,10 @@ func (c *conductor) kindsOf(t *stormTicket) []string {
 		kinds = append(kinds, "while a shared fault is on or just over")
 	}
 	if t.ownReportsAcknowledged() {
-		kinds = append(kinds, "with the person's reports acknowledged")
+		kinds = append(kinds, tally.Acknowledged)
 	}
 	if c.away.Contains(t.Due) {
-		kinds = append(kinds, "while a server is away")
+		kinds = append(kinds, tally.ServerAway)
 	}
 	return kinds
 }

@@ -49,13 +49,15 @@ func TestWhenACallerAsksAgain(t *testing.T) {
 		calls  []*ticket
 		want   time.Duration
 	}{
-		"refused":                    {caller{}, []*ticket{refusal}, 5 * time.Second},
-		"refused and impatient":      {caller{impatient: true}, []*ticket{refusal}, impatientRetry},
-		"undecided":                  {caller{}, []*ticket{undecided}, 2 * time.Second},
-		"undecided twice":            {caller{}, []*ticket{undecided, undecided}, 3 * time.Second},
-		"decided":                    {caller{}, []*ticket{undecided, decided}, never},
-		"decided, in a console":      {caller{console: true}, []*ticket{undecided, decided}, consolePoll},
-		"final, even in the console": {caller{console: true}, []*ticket{decided, final}, never},
+		"refused":                       {caller{}, []*ticket{refusal}, 5 * time.Second},
+		"refused and impatient":         {caller{impatient: true}, []*ticket{refusal}, impatientRetry},
+		"undecided":                     {caller{}, []*ticket{undecided}, 2 * time.Second},
+		"undecided twice":               {caller{}, []*ticket{undecided, undecided}, 3 * time.Second},
+		"decided":                       {caller{}, []*ticket{undecided, decided}, never},
+		"decided, in a console":         {caller{console: true}, []*ticket{undecided, decided}, consolePoll},
+		"after a call that was held":    {caller{console: true, waits: true}, []*ticket{{verdict: decided.verdict, wait: consoleWait}}, 0},
+		"after a wait that was ignored": {caller{console: true, waits: true}, []*ticket{decided}, consolePoll},
+		"final, even in the console":    {caller{console: true}, []*ticket{decided, final}, never},
 	} {
 		now := time.Now()
 		due, again := (&stormTicket{caller: c.caller, calls: c.calls}).nextCall(now)

@@ -10,8 +10,12 @@ import (
 // AtOnce is the time within which a ticket's first answer must be right.
 const AtOnce = 2 * time.Second
 
-// AllTickets is the kind that every ticket is of.
-const AllTickets = "all"
+// The kinds of ticket whose waits have targets. Every ticket is of the first.
+const (
+	AllTickets   = "all"
+	Acknowledged = "with the person's reports acknowledged"
+	ServerAway   = "while a server is away"
+)
 
 // Storm counts the tickets of a real storm. Each is one or more calls.
 type Storm struct {
@@ -124,20 +128,47 @@ func (r *Result) printStorm(line printer, baseline *Result) {
 		f.UnansweredPercent, measured.Refusals, r.Reports.Refusals-measured.Refusals)
 	line("CPU a ticket", "%s", r.ticketCost(baseline))
 	line("right at once", "%.2f%% of %d, and %.2f%% wrong", f.RightAtOncePercent, s.graded(), f.WrongPercent)
+	line("storm", "%s", r.stormGist(baseline, measured.Refusals))
+}
+
+// stormGist has every figure for which the main job has a target, in one short line.
+func (r *Result) stormGist(baseline *Result, refusedReports int64) string {
+	s, f := &r.Storm, r.Storm.Figures()
+	p99 := func(kind string) string {
+		if waits := s.FirstWaits[kind]; waits != nil {
+			return millis(waits.Spread().P99)
+		}
+		return "none"
+	}
+	cost := fmt.Sprintf("CPU a ticket %.1f ms", r.perTicket(r.serverCores()-baseline.serverCores()))
+	if baseline == nil {
+		cost += " with the reports' cost"
+	}
+	return fmt.Sprintf("seed %d, %d tickets: right at once %.2f%%, wrong %.2f%%; refused %d calls, %d reports; "+
+		"p99 acknowledged %s, p99 all %s, p99 server away %s; %s, %.2f calls a ticket, %.2f cores; %d of %d digests differ, %d final",
+		r.Load.Seed, s.Tickets(), f.RightAtOncePercent, f.WrongPercent, s.Unanswered, refusedReports,
+		p99(Acknowledged), p99(AllTickets), p99(ServerAway), cost, f.CallsPerTicket, r.serverCores(), r.Checks.Different, r.Checks.Digests, r.Checks.Final)
+}
+
+// serverCores is what the nodes and edges used together, or 0 for no result.
+func (r *Result) serverCores() float64 {
+	if r == nil {
+		return 0
+	}
+	f := r.Figures()
+	return f.Nodes.Cores + f.Edges.Cores
+}
+
+// perTicket spreads the use of some cores over the tickets, in ms.
+func (r *Result) perTicket(cores float64) float64 {
+	return cores * float64(r.Load.Duration.Milliseconds()) / float64(r.Storm.Tickets())
 }
 
 // ticketCost words the servers' CPU time for one ticket with its polls, retries and timelines.
 func (r *Result) ticketCost(baseline *Result) string {
-	cores := func(of *Result) float64 {
-		f := of.Figures()
-		return f.Nodes.Cores + f.Edges.Cores
-	}
-	perTicket := func(cores float64) float64 {
-		return cores * float64(r.Load.Duration.Milliseconds()) / float64(r.Storm.Tickets())
-	}
 	if baseline == nil {
-		return fmt.Sprintf("under %.1f ms, which has the reports' cost in it too; --baseline takes that off", perTicket(cores(r)))
+		return fmt.Sprintf("under %.1f ms, which has the reports' cost in it too; --baseline takes that off", r.perTicket(r.serverCores()))
 	}
-	ms := perTicket(cores(r) - cores(baseline))
-	return fmt.Sprintf("%.1f ms, or %.1f ms a call: %.2f cores, against %.2f with no tickets", ms, ms/r.Storm.Figures().CallsPerTicket, cores(r), cores(baseline))
+	ms := r.perTicket(r.serverCores() - baseline.serverCores())
+	return fmt.Sprintf("%.1f ms, or %.1f ms a call: %.2f cores, against %.2f with no tickets", ms, ms/r.Storm.Figures().CallsPerTicket, r.serverCores(), baseline.serverCores())
 }

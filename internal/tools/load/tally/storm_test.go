@@ -41,6 +41,14 @@ func TestATicketCostsWhatTheServersUsedOverTheBaseline(t *testing.T) {
 	if got := storm.ticketCost(baseline); !strings.HasPrefix(got, "20.0 ms, or 10.0 ms a call") {
 		t.Error(got)
 	}
+	var printed strings.Builder
+	if err := storm.Print(&printed, baseline); err != nil {
+		t.Fatal(err)
+	}
+	lines := strings.Split(strings.TrimSpace(printed.String()), "\n")
+	if last := lines[len(lines)-1]; len(last) >= 600 || !strings.Contains(last, "right at once 100.00%") || !strings.Contains(last, "CPU a ticket 20.0 ms,") {
+		t.Errorf("the last line is %q", last)
+	}
 	otherSeed := run(0, 3)
 	otherSeed.Load.Seed++
 	for name, unfit := range map[string]*Result{"with tickets": run(1, 3), "of another seed": otherSeed} {
