@@ -1,8 +1,10 @@
 package desk_test
 
 import (
+	"context"
 	"io"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 	"unicode/utf8"
@@ -13,6 +15,7 @@ import (
 	"example.com/freezeframe/internal/desk/desktest"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/sleep"
 	"example.com/freezeframe/internal/query/ticketparse"
 )
 
@@ -116,6 +119,41 @@ func TestASecondNoteComesOnlyIfTheFinalDiffers(t *testing.T) {
 				id := r.submit(complaint)
 				r.pass(time.Hour)
 				r.expect(id, c.notes...)
+			})
+		})
+	}
+}
+
+func TestAnOverdueFinalIsAwaitedAtTheClusterAndNotPolled(t *testing.T) {
+	for name, heedsWait := range map[string]bool{"a node that holds tickets": true, "one of release 4.0.0": false} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, "intercom", func(r *rig) {
+				began := time.Now()
+				finalAt := began.Add(200 * time.Second)
+				r.judge = func(apiclient.Ticket) (*verdict.Verdict, error) {
+					if !time.Now().Before(finalAt) {
+						return found(verdict.Relay, verdict.Final), nil
+					}
+					v := found(verdict.Viewer, verdict.Provisional)
+					v.Waiting = &verdict.Waiting{Until: began.Add(-time.Minute).UnixMilli()}
+					return v, nil
+				}
+				var holds atomic.Int64
+				r.hold = func(ctx context.Context, wait time.Duration) (*verdict.Verdict, error) {
+					if holds.Add(1); heedsWait {
+						sleep.For(ctx, min(wait, time.Until(finalAt)))
+					}
+					return r.judge(apiclient.Ticket{})
+				}
+				r.start()
+				id := r.submit(complaint)
+				r.pass(205 * time.Second)
+				r.expect(id, "the viewer", "the relay")
+				r.mu.Lock()
+				defer r.mu.Unlock()
+				if len(r.asked) != 2 || holds.Load() > 101 {
+					r.t.Errorf("it was looked at %d times, and its question was put %d times", len(r.asked), holds.Load())
+				}
 			})
 		})
 	}

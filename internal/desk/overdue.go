@@ -22,7 +22,7 @@ const (
 
 // holdOverdue puts off an entry whose final is overdue. The function that it returns is for when the queue has the entry again.
 func (d *Desk) holdOverdue(ctx context.Context, e *entry) (begin func()) {
-	id, about, usual := e.id, e.overdue, e.due
+	id, about, usual, earliest := e.id, e.overdue, e.due, time.Now().Add(finalPause)
 	e.overdue = nil
 	if about == nil || e.Done || !d.holds.TryAcquire(1) {
 		return func() {}
@@ -33,7 +33,7 @@ func (d *Desk) holdOverdue(ctx context.Context, e *entry) (begin func()) {
 			defer d.holds.Release(1)
 			due := usual
 			if d.awaitStatus(ctx, about) == nil {
-				due = time.Now().Add(shortestPause)
+				due = earliest
 			}
 			d.queue.hasten(id, due)
 		})
