@@ -1,5 +1,5 @@
 import { useEffect, useRef, useState } from "preact/hooks";
-import { Refusal, requestJSON } from "./request";
+import { query, Refusal, requestJSON, type Params } from "./request";
 
 const longestBackoffMs = 15_000;
 
@@ -24,6 +24,8 @@ interface Options<T> {
   seed?: T | undefined;
   /** How long after this answer to ask again, if at all. */
   refreshMs?: (data: T) => number | undefined;
+  /** Parameters that have the server hold a refresh until there is news. The time that it is held counts toward refreshMs. */
+  hold?: (data: T) => Params;
   /** A new URL is asked for at once, unless it comes this soon after the last. Then it must stand this long first. */
   settleMs?: number;
   /** Shows the last URL's answer until the new one's has come. */
@@ -59,6 +61,8 @@ export function useLoad<T>(url: string | undefined, options: Options<T> = {}): L
     let timer: number | undefined;
     let failures = 0;
     let answered = false;
+    let held: Params | undefined;
+    let askedAt = performance.now();
 
     const after = (ms: number | undefined) => {
       if (ms === undefined) return;
@@ -73,10 +77,15 @@ export function useLoad<T>(url: string | undefined, options: Options<T> = {}): L
       failures = 0;
       answered = true;
       setState({ url, data });
-      after(latest.current.refreshMs?.(data));
+      const ms = latest.current.refreshMs?.(data);
+      const heldMs = held ? performance.now() - askedAt : 0;
+      held = latest.current.hold?.(data);
+      after(ms && Math.max(0, ms - heldMs));
     };
     const fail = (error: unknown) => {
       if (signal.aborted) return;
+      // A server may refuse to hold a request that it would answer.
+      held = undefined;
       const refusal = Refusal.from(error);
       const wait = refusal.retryAfterMs && backoff(refusal.retryAfterMs, failures++);
       const retryAt = wait && Date.now() + wait;
@@ -99,8 +108,10 @@ export function useLoad<T>(url: string | undefined, options: Options<T> = {}): L
       if (!signal.aborted && !answered) setState({ url, data });
     };
     const load = () => {
+      askedAt = performance.now();
+      const address = held ? `${url}&${query(held)}` : url;
       const answer =
-        latest.current.gather?.(ask, show) ?? ask<T>(url, { headers, body, method: body ? "POST" : "GET" });
+        latest.current.gather?.(ask, show) ?? ask<T>(address, { headers, body, method: body ? "POST" : "GET" });
       answer.then(succeed, fail);
     };
 

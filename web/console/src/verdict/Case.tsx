@@ -1,6 +1,6 @@
 import type { ComponentChildren } from "preact";
 import { useEffect, useMemo, useRef, useState } from "preact/hooks";
-import { requestJSON, roomURL } from "../api/request";
+import { requestJSON, roomURL, type Params } from "../api/request";
 import type { Issued, Share, SharedEpisode, Verdict } from "../api/types";
 import { useAction } from "../api/useAction";
 import { useLoad } from "../api/useLoad";
@@ -21,7 +21,17 @@ import { OtherTimes } from "./OtherTimes";
 import { OutdatedLink, ShareLink } from "./ShareLink";
 import { Witnesses } from "./Witnesses";
 
+/** The least time between two requests, as a server of release 4.0.0 holds none. */
 const provisionalRefreshMs = 2000;
+/** After this long the coverage and the list of those awaited are refreshed, although the verdict is the same. */
+const holdMs = 10_000;
+/** Among so many witnesses some straggler changes the digest all the time, and hardly ever a blame. */
+const crowd = 1000;
+
+function untilNews({ side, digest, witness_count }: Verdict): Params {
+  const onlyStatus = side !== "inconclusive" && witness_count >= crowd;
+  return { wait: holdMs, since: onlyStatus ? undefined : digest };
+}
 
 const wordsOf = (v?: Verdict) => [v?.status, v?.side, v?.reply].join();
 
@@ -39,6 +49,7 @@ export function LiveCase({ route, seed, go }: { route: Route & { page: "verdict"
   const load = useLoad<Verdict>(roomURL(room, "verdict", question), {
     seed,
     refreshMs: (verdict) => (verdict.status === "provisional" ? provisionalRefreshMs : undefined),
+    hold: untilNews,
   });
   // A ticket's other readings are tried only once its likeliest is sure to have no episode, so its text is then asked again.
   const endedEmpty = early && load.data?.status !== "provisional" && load.data?.side === "none";
