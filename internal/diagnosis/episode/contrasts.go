@@ -236,6 +236,23 @@ func (q *Search) bySendersEncoder(s *Episode) contrast {
 	return contrast{with, spans{s.Span}.minus(with.widen(twoReportsMs))}
 }
 
+// byViewersDecoder sets the times in which whole frames came and were not played against those in which the network failed.
+// Frames are not played in the wait for a key frame either, so the wake of the network's trouble is neither.
+func (s *Episode) byViewersDecoder(arrival contrast) contrast {
+	var lagging []clock.Span
+	for _, v := range ofSender(s.viewings, s.From) {
+		for _, b := range v.within(s.Span) {
+			if !b.excused && b.lagging() && b.Loss() != symptom.Lossy && !b.short() {
+				lagging = append(lagging, b.span)
+			}
+		}
+	}
+	network := unite(slices.Concat(arrival.with, arrival.without))
+	runs := unite(lagging).bridge(LullMs).minus(network).minus(wakeOf(network))
+	with := slices.DeleteFunc(runs, func(run clock.Span) bool { return run.Length() < LongMs })
+	return contrast{with, network}
+}
+
 // byAnswers sets the times of an outage in which the viewer heard nothing from their relay against those in which it answered their checks.
 func (s *Episode) byAnswers(arrival contrast) contrast {
 	if s.Viewer == nil {

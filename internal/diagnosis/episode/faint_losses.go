@@ -172,12 +172,14 @@ func (v *viewing) undatedIn(span clock.Span) bool {
 
 // noteDoubts looks at what is left of the measured viewings of a person who has no episode.
 func (q *Search) noteDoubts(sessions [][]*viewing) {
+	q.Misdated = q.jumpedOutOfReach()
 	for _, v := range slices.Concat(sessions...) {
 		q.Faint, q.unshown = q.Faint || v.faintIn(q.Span) || v.frozeAsItBegan(q.Span), q.unshown || v.unshownIn(q.Span, q.Senders[v.From])
 		q.silentMicrophone = q.silentMicrophone || v.missedSilentMicrophone(q.Span, q.Senders[v.From])
 		q.BesideSwitch = q.BesideSwitch || v.lostBesideSwitch(q.Span, q.Senders[v.From]) || v.failedInMargins(q.Span, q.Senders[v.From])
 		q.MissedSlides = q.MissedSlides || v.missedSlides(q.Span, q.Senders[v.From])
 		q.Undated = q.Undated || v.undatedIn(q.Span)
+		q.Misdated = q.Misdated || v.strayedFrom(q.Span)
 		q.MissedSpeech = q.MissedSpeech || v.missedSpeech(q.Span, q.Senders[v.From])
 	}
 }

@@ -39,8 +39,8 @@ func (q *Search) phasesOf(h *Group, s *Episode) []*Episode {
 	// Speech dates an episode, but fits through many a cap. Such a cap is then a part of the episode that only the sender's reports date.
 	arrival, capped := h.byArrival(s), q.cappedDuring(s)
 	arrival.without = unite(slices.Concat(arrival.without, capped.minus(arrival.with.widen(report.DefaultDur))))
-	encoder := q.bySendersEncoder(s)
-	failed := unite(slices.Concat(arrival.with, arrival.without, encoder.with, s.frozenAudience())).bridge(twoReportsMs)
+	encoder, decoder := q.bySendersEncoder(s), s.byViewersDecoder(arrival)
+	failed := unite(slices.Concat(arrival.with, arrival.without, encoder.with, decoder.with, s.frozenAudience())).bridge(twoReportsMs)
 	line, queue := q.bySendersLine(s, arrival)
 	audience, everybody := h.byAudience(s)
 	// Nobody is spared an outage of the sender's. A witness only seems so while their tile is hidden, or the sender is silent.
@@ -55,11 +55,11 @@ func (q *Search) phasesOf(h *Group, s *Episode) []*Episode {
 	}
 	better, uncut := preferring(q.Span, audience.without), s.piece(s.Span)
 	uncut.focus = s.CoreSpan()
-	for _, span := range slices.Concat(capped, encoder.with) {
+	for _, span := range slices.Concat(capped, encoder.with, decoder.with) {
 		uncut.focus = uncut.focus.Cover(span)
 	}
 	phases := uncut.cutAt(arrival.stretches(failed.within(spans{h.core().Cover(uncut.focus)})), better)
-	for _, c := range []contrast{line, audience, s.byAnswers(arrival), queue, encoder} {
+	for _, c := range []contrast{line, audience, s.byAnswers(arrival), queue, encoder, decoder} {
 		var next []*Episode
 		for _, p := range phases {
 			next = append(next, p.cutAt(c.stretches(failed.within(spans{p.focus})), better)...)

@@ -18,6 +18,9 @@ type unreported struct {
 	// streams are those that the person was taking in when last heard from.
 	streams []window.Stream
 	grid    *pendingGrid
+	// quorumMs is how much of a second the relay's viewers must have reported on between them, for it to speak for them.
+	// The first to report are those in trouble, and a few have clocks that run ahead of the present.
+	quorumMs int64
 }
 
 // LookIntoGaps has the next round ask about the person's missing time, if that could hold a costlier episode than the group.
@@ -59,18 +62,20 @@ func lastReportBy(accounts []account.Account, at int64) (last *account.Placed) {
 }
 
 // WorseUnreported reports whether a fault cost most others on the person's relay more than costMs, or may have,
-// while the person's reports are missing. One that is part of the judged time does not count.
-func (q *Search) WorseUnreported(judged clock.Span, costMs int64) (bool, error) {
+// while the person's reports are missing. One that is part of the judged time does not count. Viewers is how many that relay had then.
+func (q *Search) WorseUnreported(judged clock.Span, costMs int64, viewers int) (bool, error) {
 	u := q.unreported
 	if u == nil {
 		return false, nil
 	}
 	series, err := q.await(u.grid)
-	present := max(q.newestReport(), lastSecondOf(&u.grid.Grid, series))
+	const quorumOneIn = 10
+	u.quorumMs = int64(viewers) * 1000 / quorumOneIn
+	present := max(q.newestReport(), u.lastSecondOf(series))
 	series = slices.DeleteFunc(series, func(s window.Series) bool { return s.Relay != u.grid.Relay || !slices.Contains(u.streams, s.Stream) })
 	for i := range series {
 		for j, c := range series[i].Cells {
-			if c.WatchedMs < leastSharedMs || flowing(c) {
+			if !u.isWitnessed(c) || flowing(c) {
 				series[i].Cells[j] = window.Cell{Step: c.Step, WatchedMs: c.WatchedMs}
 			}
 		}
@@ -94,18 +99,24 @@ func (q *Search) WorseUnreported(judged clock.Span, costMs int64) (bool, error) 
 	return false, cmp.Or(err, q.Late())
 }
 
-// lastSecondOf is the end of the last second on which anybody in a grid has reported.
-func lastSecondOf(grid *window.Grid, series []window.Series) (end int64) {
+func (u *unreported) isWitnessed(c window.Cell) bool {
+	return c.WatchedMs >= max(leastSharedMs, u.quorumMs)
+}
+
+// lastSecondOf is the end of the last second that has a quorum.
+func (u *unreported) lastSecondOf(series []window.Series) (end int64) {
 	for _, s := range series {
-		if n := len(s.Cells); n > 0 {
-			end = max(end, secondOf(grid, s.Cells[n-1]).To)
+		for _, c := range s.Cells {
+			if c.WatchedMs >= u.quorumMs {
+				end = max(end, secondOf(&u.grid.Grid, c).To)
+			}
 		}
 	}
 	return end
 }
 
 // mayCost is what an audience's episode lost in the missing time. One that goes on where the audience's reports thin out may have lasted
-// until the present, which is the newest report of anybody's. The rest of a span that is not over has cost nothing yet.
+// until the present, as far as the reports show that. The rest of a span that is not over has cost nothing yet.
 func (u *unreported) mayCost(e *Episode, series []window.Series, present int64) (ms int64) {
 	for _, gap := range u.missing {
 		ms += e.Cost(gap)
@@ -113,7 +124,7 @@ func (u *unreported) mayCost(e *Episode, series []window.Series, present int64) 
 	after := clock.Span{From: e.Span.To, To: max(e.Span.To, present)}
 	seenAfter := slices.ContainsFunc(series, func(s window.Series) bool {
 		return s.From == e.From && slices.ContainsFunc(s.Cells, func(c window.Cell) bool {
-			return c.WatchedMs >= leastSharedMs && secondOf(&u.grid.Grid, c).From > after.From
+			return u.isWitnessed(c) && secondOf(&u.grid.Grid, c).From > after.From
 		})
 	})
 	if !seenAfter {

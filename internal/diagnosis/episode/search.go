@@ -40,6 +40,8 @@ type Search struct {
 	Unconfirmed bool
 	// Undated says that a long report of theirs has a loss that may lie in the span or outside it.
 	Undated bool
+	// Misdated says that their clock may have stepped, and have put a loss outside the span.
+	Misdated bool
 	// ExcusedMs is what one track would have lost in the span, had its sender not had it off.
 	ExcusedMs int64
 	Senders   map[string]*Sender

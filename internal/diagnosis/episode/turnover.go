@@ -56,7 +56,8 @@ func TurnoverProbe(relay string, span, reads clock.Span) window.Probe {
 	limits := reads.Widen(-window.Blur, -window.Reach)
 	beyond := max(0, span.To-limits.To)
 	span = span.Widen(beyond, -beyond).Intersect(limits)
-	p := window.Probe{Ruler: window.NewRuler(span, 0, 0, limits), Until: reads.To, Need: 1, Near: relay}
+	// A ruler with any margin has only whole ticks, so that a storm's tickets share it.
+	p := window.Probe{Ruler: window.NewRuler(span, 0, 1, limits), Until: reads.To, Need: 1, Near: relay}
 	p.Core = p.Ruler.Ticks(span)
 	return p
 }

@@ -89,6 +89,9 @@ func (q *evaluation) factsOf(e *episode.Episode, g *episode.Group, outcomes *out
 		f.self = f.statsOf(f.viewer)
 	}
 	f.sender, f.unmade = f.statsOf(e.From), e.UnmadeBy(q.Senders[e.From])
+	if accountStopsBeforeWitnesses(f) {
+		f.sender.Complete, f.sender.Reported = false, false
+	}
 	if sendersLossIsStray(f) || sendersLossIsAListeners(f) {
 		f.sender.LossPercent = 0
 	}

@@ -32,6 +32,19 @@ func senderStoppedWithIt(f *facts) bool {
 	return f.search.Senders[f.From].ReportedOn(clock.Instant(f.Span.From - stoppedWithinMs))
 }
 
+// accountStopsBeforeWitnesses: the episode began with trouble of the viewer's own, and the sender's reports stop before the witnesses' began.
+// A loss shows in an account's first seconds, so that is all that is asked of it as a rule. These are not the shared fault's first seconds.
+func accountStopsBeforeWitnesses(f *facts) bool {
+	from := f.search.Senders[f.From]
+	if !f.sender.Complete || from.ReportedOn(f.CoreSpan()) {
+		return false
+	}
+	fates := f.fates(f.From, anywhere)
+	mostHitLater := fates[window.Later] > fates[window.Together]+fates[window.Already]+fates[window.Clean]
+	onset, known := f.group.Onset()
+	return mostHitLater && (!known || !from.ReportedOn(clock.Instant(onset+lingersMs)))
+}
+
 // othersAwaited: the reports of another sender than this one stop short of the episode too.
 func othersAwaited(f *facts) bool {
 	return f.anyOther(func(from string) bool { return from != f.viewer && f.awaits(from) })
@@ -64,7 +77,7 @@ func (q *evaluation) heedGaps(f *finding) error {
 	if f.Culprit == "" {
 		return nil
 	}
-	worse, err := q.WorseUnreported(f.span, f.cost(q.Span))
+	worse, err := q.WorseUnreported(f.span, f.cost(q.Span), f.facts.turnout(f.facts.Link.Relay).Compared)
 	if worse {
 		f.result = result{Blame: verdict.Blame{Side: verdict.Inconclusive}, branch: "worse-unreported", rule: ruleWorseUnreported, suspects: []verdict.Blame{f.Blame}}
 	}

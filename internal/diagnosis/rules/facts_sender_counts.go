@@ -105,7 +105,22 @@ func bothEndsLostOnlyPicture(f *facts) bool {
 // sendersRelaysRoomsSuffered: some of its other rooms were hit meanwhile, whenever that began or ended.
 func sendersRelaysRoomsSuffered(f *facts) bool {
 	rooms := f.otherRoomsOn(f.sender.Relay)
-	return rooms != nil && (rooms.FailedMs > 0 || rooms.SinglesOut || rooms.RoomsHit > 0 && stat.Percent(rooms.RoomsHit, rooms.Rooms) >= alikePercent)
+	if rooms == nil {
+		return false
+	}
+	someHit := rooms.RoomsHit > 0 && stat.Percent(rooms.RoomsHit, rooms.Rooms) >= alikePercent
+	// A picture that loses its large frames freezes on and off, and for only some of a room at a time.
+	manyStuttered := rooms.WithBouts >= episode.Several && stat.Percent(rooms.WithBouts, rooms.Rooms) >= troubledPercent
+	return rooms.FailedMs > 0 || rooms.SinglesOut || someHit || manyStuttered
+}
+
+// senderLostBesideTheCore: the core is only the episode's first moment, and over all of it the sender lost enough to explain it.
+func senderLostBesideTheCore(f *facts) bool {
+	if !momentary(f) || f.Span.Length() < 2*f.CoreSpan().Length() {
+		return false
+	}
+	throughout := f.StatsOf(f.search.Senders[f.From], f.Span)
+	return throughout.LossExplains(f.HarmPercent)
 }
 
 // senderStayedInTouch: its checks were answered as usual all through an outage, so its uplink carried them.

@@ -14,6 +14,9 @@ import (
 // Facts from the viewer's own reports.
 
 // viewerQueued: the viewer's round trip rose, as it does when packets wait in line on their own link.
+// viewersClockStrays: the witnesses who seem spared, and the sender who seems well, may have been asked about another time.
+func viewersClockStrays(f *facts) bool { return f.ClockStrays() }
+
 func viewerQueued(f *facts) bool { return f.Link.Queued() }
 
 // viewerAnswered: the viewer's round trip went on changing while nothing arrived, so their link was up.

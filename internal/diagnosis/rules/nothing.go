@@ -76,6 +76,8 @@ func (q *evaluation) explainNothing(v *verdict.Verdict, listed int) (verdict.Wit
 		r, c = ruleFreezesUncounted, counselInconclusive
 	case q.Undated:
 		r, c = ruleUndated, counselInconclusive
+	case q.Misdated:
+		r, c = ruleMisdated, counselInconclusive
 	case q.Faint:
 		r, c = ruleFaint, counselInconclusive
 	case q.MissedSpeech:

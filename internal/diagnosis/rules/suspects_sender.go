@@ -5,6 +5,7 @@ var uplinkSuspect = suspect{part: sendersUplink, cleared: allOf(otherRoomsSuffer
 	// A bad link holds reports up, but so does a service that is behind. So a missing account neither accuses nor clears.
 	{"sender-may-have-stopped", ruleMaybeOff, senderSide | anyRelay, hidden(senderAwaited, anyOf(blamesSender, blamesSendersRelay),
 		anyOf(maybeSwitchedOff, allOf(not(restsOnOtherRooms), senderMayHaveStopped, alone)))},
+	{branchClockStrays, ruleClockStrays, downlink | localRelay, hidden(viewersClockStrays, alone, anyOf(blamesDownlink, blamesWithheld))},
 	{"sender-unheard", ruleSenderUnheard, anyRelay | downlink, unless(clearedWithoutAccount, not(senderReported))},
 	{"sender-unheard-in-the-span", ruleSenderUnheard, localRelay, unless(senderAccountsForTheSpan, blamesSendersRelay, everybodyHit, alone)},
 	{"other-senders-unheard", ruleSenderUnheard, localRelay, hidden(restsOnSendersLost, othersAwaited)},
@@ -13,6 +14,7 @@ var uplinkSuspect = suspect{part: sendersUplink, cleared: allOf(otherRoomsSuffer
 	// Some relays count a loss only if sending it again failed, which hides all that of a sender without speech.
 	{"loss-may-be-repaired", ruleDenied, localRelay, hidden(restsOnSendersCount, not(senderHasVoice), not(outage), not(pictureStopped),
 		anyOf(littleLostOnTheWay, allOf(not(fromOwnReports), anyOf(brief, witnessesGotThePackets))))},
+	{"lost-beside-the-core", ruleSenderTroubled, localRelay, seen(restsOnSendersCount, senderLostBesideTheCore)},
 	{"outage-not-booked", ruleUnbooked, localRelay, hidden(outageUnbooked, not(fewBehindOneLink), blamedRelayServedOtherRooms, not(peersUnanswered))},
 
 	// A line that stands still loses nothing, so no count of lost packets clears it.

@@ -14,6 +14,7 @@ const (
 	branchKeptPace      = "sender-kept-pace"
 	branchMuchOfRelay   = "much-of-relay"
 	branchGotIt         = "senders-relay-got-it"
+	branchClockStrays   = "clock-strays"
 )
 
 // viewerTable judges an episode that a person's own reports show. It walks from the sender down to the viewer,

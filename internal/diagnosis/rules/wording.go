@@ -452,6 +452,16 @@ var (
 		sentence: "Inconclusive: either relay {home} or two viewers' own links, because {audience} lost {sender}'s {media} while it served {sender} well.",
 		missing:  rulePartOfRelay.missing,
 	}
+	ruleMisdated = rule{
+		name:     ruleUnaligned.name,
+		sentence: "Inconclusive: {viewer}'s clock may have jumped, so their reports do not show what they got in this span. Ask about a wider one.",
+		missing:  ruleUnaligned.missing,
+	}
+	ruleClockStrays = rule{
+		name:     ruleUnaligned.name,
+		sentence: "Inconclusive: either {suspects}, because {viewer} lost {whose} {media}, but their clock may have jumped, so they cannot be compared with the others.",
+		missing:  ruleUnaligned.missing,
+	}
 	ruleUndated = rule{
 		name:     "undated-loss",
 		sentence: "Inconclusive: {viewer} lost picture or speech in one long report, which does not say whether that was in this span. Ask about a wider one.",
