@@ -76,11 +76,35 @@ func TestATicketOfSomebodyWithNoEpisodeIsNotMisread(t *testing.T) {
 // The other tests let these pass, as the answer is true of the time that was meant too.
 func TestNoAgreeingTicketGetsNoEpisodeUnderAnotherReading(t *testing.T) {
 	t.Parallel()
+	expectNoOtherReading(t, "testdata/tickets", labelledTickets(t, "testdata/tickets/*.jsonl"))
+}
+
+// These people were in several rooms at once and on many days, so nearly any misreading fits a stay.
+func TestNoAgreeingTicketOfABusyPersonGetsNoEpisodeUnderAnotherReading(t *testing.T) {
+	t.Parallel()
 	if knownbug.Expect(t, "gets no episode as") {
 		return
 	}
-	service := ticketsService(t)
-	for _, ticket := range labelledTickets(t, "testdata/tickets/*.jsonl") {
+	const dir = "testdata/tickets/overlapping"
+	expectNoOtherReading(t, dir, append(labelledTickets(t, dir+"/*.jsonl"), labelledTickets(t, dir+"/*/*.jsonl")...))
+}
+
+func TestARoomThatATicketSetsApartFromItsTroubleGetsNoAllClear(t *testing.T) {
+	service := serviceOf(t, "testdata/tickets/overlapping")
+	for _, text := range []string{
+		"Room 7731 never freezes, but the summit froze at 19:30 yesterday. May Chen",
+		"I started in room 7731 and then went to the keynote. Video froze yesterday at 20:30. Tom Lee",
+		"The summit froze yesterday at 20:30 while I was also in room 7731. Tom Lee",
+	} {
+		if r, err := service.ReadAgainst(t.Context(), text, "Europe/Berlin", query.Options{At: tuesdayMorning}, findings(t)); err == nil {
+			t.Errorf("%q gets no episode in room %s", text, r.Room)
+		}
+	}
+}
+
+func expectNoOtherReading(t *testing.T, dir string, tickets []labelledTicket) {
+	service := serviceOf(t, dir)
+	for _, ticket := range tickets {
 		if !ticket.Expected.Agreeing {
 			continue
 		}

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/lib/apierr"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/query/offline"
 	"example.com/freezeframe/internal/query/ticketparse"
@@ -90,14 +89,22 @@ func TestNoMailChatOrForwardIsMisread(t *testing.T) {
 // Nothing marks the other voice in these, or only what a form and a table have too.
 func TestNoChatOrQuotationWithoutTheUsualMarksIsMisread(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expect(t, "is taken for the ticket of") {
-		return
-	}
 	service := twoEvenings(t, "tom | Tom Lee", "ingrid | Ingrid Holm")
 	for _, text := range []string{
 		"That is what I saw.\n\n| My video froze yesterday at 20:14 in room 3400.\n| Tom Lee",
 		"Transcript of your chat with Ingrid Holm You the video froze in room 3400 yesterday at 20:14 Ingrid Holm Sorry about that",
 		"Ingrid Holm replied: Please tell us the room and time. Customer replied: Room 3400, froze yesterday at 20:14",
+		"That is what I saw. | My video froze yesterday at 20:14 in room 3400. | Tom Lee",
+		"See below.\n\n|Room 3400 froze for me yesterday at 20:14\n|\n|Regards\n|Tom Lee",
+		"Same here!\n  | it froze in room 3400 yesterday at 20:14\n  | Tom",
+		"Ingrid Holm said: Which room was it? Visitor said: 3400, it froze yesterday at 20:14",
+		"Ingrid Holm wrote: what happened? Guest wrote: video froze in room 3400 yesterday at 20:14",
+		"Ingrid Holm answered: noted. You said: my video froze in room 3400 yesterday at 20:14",
+		"Your conversation with Ingrid Holm the picture froze in room 3400 yesterday at 20:14 Ingrid Holm I will check",
+		"Your support chat with Ingrid Holm Me room 3400 froze yesterday 20:14 Ingrid Holm thank you",
+		"Chat transcript Ingrid Holm Which room Visitor room 3400 froze yesterday at 20:14 Ingrid Holm One moment",
+		"Please look at this.\n\n: My video froze yesterday at 20:14 in room 3400.\n: Tom Lee",
+		"Please look at this.\n\n» My video froze yesterday at 20:14 in room 3400.\n» Tom Lee",
 	} {
 		if r, err := service.ReadAgainst(t.Context(), text, "", query.Options{}, findings(t)); err == nil {
 			t.Errorf("%q is taken for the ticket of %s", text, r.Person.Name)

@@ -28,7 +28,7 @@ func (l *listing) doubtAssumptions(o *option) {
 	if word := l.mayGiveZone(o); word != "" {
 		l.guess(l.inZones(o, everyZone), "%q may be in another time zone", word)
 	}
-	if word := l.text.mayOwnTime(o); word != "" {
+	if word := cmp.Or(l.text.mayOwnTime(o), l.text.standsWithTime(o)); word != "" {
 		l.untied = true
 		doubt(word, "The time may be that of something else than the trouble, because of %q")
 	}
@@ -176,6 +176,30 @@ func (m *message) mayOwnTime(o *option) string {
 	return ""
 }
 
+// standsWithTime returns a word right beside a time whose clause does not tell of the trouble, if the time may be that word's.
+func (m *message) standsWithTime(o *option) string {
+	c := m.clauseOf(o.extent)
+	if o.shifted != 0 || !m.namesTrouble || m.troubleIn(c) >= 0 || m.hasKind(c, media, happens, halts) && !m.hasKind(c, copula) {
+		return ""
+	}
+	first := m.phraseStart(o.first, func(t *token) bool { return t.is(at, copula) && !t.used })
+	switch lead, follows := m.prev(first), m.next(o.end); {
+	// "Dinner was at 8"
+	case lead.is(dayPart) && !lead.used && m.tokens[first].is(copula):
+		return lead.text
+	// "I wrote to you, first at 19:10"
+	case lead.is(ordinal) && !lead.used && m.hasKind(m.clauseAt(c.first-1), errand):
+		return lead.text
+	// "First complaint 20:31"
+	case m.prev(first-1).is(ordinal) && !m.prev(first-1).used && !lead.used && !lead.is(timeWord, perceives, says, instance, starts):
+		return lead.text
+	// "The 8pm group"
+	case o.round() && o.end+1 == c.end && !follows.labels && !follows.is(grammar, denies) && o.lasts == 0 && !m.ofPlainComplaint(o.end, false):
+		return follows.text
+	}
+	return ""
+}
+
 // relating has the prepositions that set one event against another. They are a closed class.
 var relating = regexp.MustCompile(` (?:(?:ahead|because|instead|short|spite|result|account|advance) of|(?:due|owing|thanks|prior|previous|subsequent|compared|close) to|(?:apart|aside) from|except for|other than) \S+$`)
 
@@ -195,6 +219,9 @@ func (l *listing) mayMoveRoom() string {
 		return ""
 	}
 	c := m.clauseOf(named.extent)
+	if word := m.setsRoomApart(c, m.clauseOf(l.options[0].extent)); word != "" {
+		return word
+	}
 	if m.troubleIn(c) < 0 {
 		sentence := m.sentenceOf(c)
 		if m.hasKind(sentence, trouble) || !m.namesTrouble {
@@ -209,4 +236,16 @@ func (l *listing) mayMoveRoom() string {
 		}
 	}
 	return ""
+}
+
+// setsRoomApart returns a word by which a clause that names the room is about another meeting than the time's clause.
+func (m *message) setsRoomApart(ofRoom, ofTime extent) string {
+	if ofRoom == ofTime {
+		return ""
+	}
+	// "Room 7731 never freezes", and "while I was also in room 7731"
+	qualifies := func(i int) bool { return m.tokens[i].key == "never" || m.tokens[i].is(too) }
+	// "I started in room 7731 and then went to the keynote"
+	movesOn := func(i int) bool { return m.tokens[i].is(then) && (m.next(i+1).is(joined) || m.next(i+2).is(to)) }
+	return cmp.Or(m.firstWord(ofRoom, qualifies), m.firstWord(extent{ofRoom.end, max(ofRoom.end, ofTime.first)}, movesOn))
 }

@@ -169,6 +169,9 @@ func (m *message) qualifier(o *option) string {
 		d, isLength := m.durationAt(i)
 		switch {
 		case t.is(clockTalk, correction) && t.key != "actually", t.is(daysAgo) && t.clause == m.tokens[o.first].clause, t.is(fraction) && near && !m.next(i+1).is(of, determiner):
+		case t.is(past) && near && m.prev(i).is(count):
+		// "At 20:14 most nights" and "at 20:14 at the start of the year" are of no one day.
+		case len(o.days) == 0 && t.clause == m.tokens[o.first].clause && (t.is(period) || t.is(dayPart) && strings.HasSuffix(t.key, "s")):
 		case t.is(position, later) && (near && (o.round() && !m.hasKind(m.clauseAt(i), writer) || t.clause == m.tokens[o.first].clause && i > o.first) || !near && t.is(later, stage) && m.hasKind(m.clauseAt(i), trouble)):
 		case isLength && d.length > margin && d.length < 24*time.Hour && (!m.lasting(i) || o.shifted != 0 || o.round()):
 		// "The outage was at 20:14, but mine came after"
@@ -249,7 +252,7 @@ func (m *message) stampsText(d *day, o *option) bool {
 	}
 	// "I drafted this on Monday"
 	ofThisText := m.tokens[c.first].is(writer) && m.next(c.first+2).key == "this"
-	written := ofThisText || m.hasKind(c, errand, filed) || !m.hasKind(c, writer, denies, event) && len(d.weekdays) < 2
+	written := ofThisText || quotes && m.tokens[d.end-1].labels || m.hasKind(c, errand, filed) || !m.hasKind(c, writer, denies, event) && len(d.weekdays) < 2
 	return counts && written && !d.orName && !m.hasKind(c, well, trouble)
 }
 
@@ -368,8 +371,19 @@ func (m *message) otherRoom(unnamed bool) string {
 			unnamed && t.unknown() && !t.signature && (capital(t.text) || !m.cased) && !t.owns && (m.next(i+1).is(event) || lead.key == "in" || lead.key == "during") {
 			return t.text
 		}
+		if c := m.clauseAt(i); unnamed && i == c.first && m.isTitle(c) {
+			return m.quote(c)
+		}
 	}
 	return ""
+}
+
+// isTitle reports whether a clause is a field of a few capitalised words that nothing has read, as a meeting's title is in "May Chen, Design Review, 15:30".
+func (m *message) isTitle(c extent) bool {
+	isField := m.tokens[c.first].pause == comma && m.token(c.end).pause == comma && c.end-c.first > 1
+	return isField && every(c, func(i int) bool {
+		return properCase(m.tokens[i].text) && !m.tokens[i].used && !m.tokens[i].signature && !m.tokens[i].is(trouble, media)
+	})
 }
 
 // Untied reports whether the ticket names a split's room apart from the trouble, and speaks of another meeting or tells more of that room.

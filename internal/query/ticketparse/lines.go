@@ -22,7 +22,11 @@ var (
 	// opensLine has the marks that only a line begins with, and endsLine those that only a line ends with.
 	opensLine = regexp.MustCompile(`([\s.,:!?])((?:> ?)*> |From: |[<\[][\pL\d ]{1,30}[>\]] )`)
 	endsLine  = regexp.MustCompile(`(\d:\d\d.{0,120}@[^<> ]+>(?: \p{Ll}[^:]{0,30})?:|@[^<> ]+>:)\s`)
-	ownLine   = regexp.MustCompile(`(?i)\s(_{4,}|[-#]{2,} ?(?:` + dividerWords + `) ?[-#]{2,})\s`)
+	// barredLine is a quotation's, with another mark than the usual. A table's has further bars.
+	// BarredSentence is what is left of one on a single line.
+	barredLine     = regexp.MustCompile(`(?m)^[ \t]*[|│»:]([^|│«\n]*)$`)
+	barredSentence = regexp.MustCompile(`([.:!?])\s\|\s`)
+	ownLine        = regexp.MustCompile(`(?i)\s(_{4,}|[-#]{2,} ?(?:` + dividerWords + `) ?[-#]{2,})\s`)
 )
 
 // withoutHTML returns the text that some HTML shows, with its lines and its quotations marked as a plain mail has them.
@@ -70,10 +74,14 @@ func lineStart(depth int) string { return "\n" + strings.Repeat("> ", depth) }
 // withLines gives a text that has no line breaks those that its marks show.
 func withLines(text string) string {
 	if hasLines(text) {
-		return text
+		return barredLine.ReplaceAllString(text, ">$1")
 	}
 	if escapedBreak.MatchString(text) {
-		return unescaped.Replace(text)
+		return barredLine.ReplaceAllString(unescaped.Replace(text), ">$1")
+	}
+	// A single bar may only set off a signature.
+	if len(barredSentence.FindAllString(text, 2)) > 1 {
+		text = barredSentence.ReplaceAllString(text, "$1\n> ")
 	}
 	text = ownLine.ReplaceAllString(text, "\n$1\n")
 	return opensLine.ReplaceAllString(endsLine.ReplaceAllString(text, "$1\n"), "$1\n$2")

@@ -45,7 +45,7 @@ func (m *message) lineEnd(i int) int {
 	return min(i, len(m.tokens))
 }
 
-// speakerAt returns the label that begins at a token: "Ingrid:", "Tom (Support):", "[Tom]", "Tom -", or a line of its own
+// speakerAt returns the label that begins at a token: "Ingrid:", "Tom (Support):", "[Tom]", "Tom -", "Tom replied:", or a line of its own
 // such as "Visitor" or "Tom 09:01".
 func (m *message) speakerAt(first int) extent {
 	for i := first; i < min(first+longestSpeaker, len(m.tokens)); i++ {
@@ -58,6 +58,9 @@ func (m *message) speakerAt(first int) extent {
 		parted := opensLine && goesOn && (follows.pause == dash || strings.ContainsRune(">]", follows.opener))
 		stamped := follows.used && goesOn && anyClock.MatchString(follows.text) && m.lineEnd(i) <= i+3 && m.lineEnd(i) < len(m.tokens)
 		heads := opensLine && !t.signature && (stamped || i == first && isRole && !goesOn)
+		if verb := m.next(i + 1); verb.labels && verb.is(answer, says, errand) {
+			return extent{first, i + 2}
+		}
 		if t.labels || follows.opener == ':' || parted || heads {
 			return extent{first, i + 1}
 		}
@@ -126,6 +129,9 @@ func (m *message) standsApart(name extent, s standing) bool {
 	if s <= signed || m.prev(name.first).is(label, from) {
 		return false
 	}
+	if m.opensTurns(name) {
+		return true
+	}
 	told := slices.IndexFunc(m.tokens, func(t token) bool { return t.used || plainTrouble(t) })
 	for i := name.end; i < min(len(m.tokens), name.end+longestClause); i++ {
 		t := &m.tokens[i]
@@ -142,6 +148,40 @@ func (m *message) standsApart(name extent, s standing) bool {
 	// "Tom is typing" and "Tom joined the chat" are a chat's notices, unless a pronoun takes them up.
 	notice := s == inProse && m.next(name.end).is(copula, joined) && m.sentenceOf(name).end <= told
 	return notice && m.find(third) == nil
+}
+
+// opensTurns reports whether a name stands more than once in a text that has lost its lines, each time just before a sentence's first word.
+func (m *message) opensTurns(name extent) bool {
+	turns := 0
+	for i := 0; i < len(m.tokens) && m.oneLine && m.cased; i++ {
+		if m.tokens[i].key != m.tokens[name.first].key {
+			continue
+		}
+		// The name's own run may have taken that word in, so it goes by a first name and a surname.
+		if follows := m.next(i + 2); !properCase(follows.text) || follows.labels {
+			return false
+		}
+		turns++
+	}
+	return turns > 1
+}
+
+// isReadersPartner reports whether the text has a name, anywhere, as that of whom its reader dealt with: "your chat with Ingrid Holm".
+// Such a text was written to the customer, so the name is that of the other party.
+func (m *message) isReadersPartner(name extent) bool {
+	for i := range m.tokens {
+		if m.tokens[i].key == m.tokens[name.first].key && strings.HasSuffix(" "+m.prev(i).key, " with") && m.phraseHas(i-1, "your") {
+			return true
+		}
+	}
+	return false
+}
+
+// phraseHas reports whether a word is among the few that lead up to the token at i.
+func (m *message) phraseHas(i int, key string) bool {
+	const longestLead = 3
+	first := m.phraseStart(i, func(*token) bool { return true })
+	return slices.ContainsFunc(m.tokens[max(first, i-longestLead):i], func(t token) bool { return t.key == key })
 }
 
 // joinsIn reports whether the message opens as "Me too" does. What follows is then somebody else's, however it is quoted.

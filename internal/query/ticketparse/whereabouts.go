@@ -66,6 +66,10 @@ func (m *message) signs() (found []sign) {
 		zones, end := m.countryOrPlaceFrom(i)
 		if zones == nil && (!m.cased || !small(t.text)) {
 			zones, end = m.townFrom(i)
+			// The gazetteer has only some of the places of a name: its Cornwall and its Whitby are in Canada.
+			if zones != nil && !t.used && m.standsAsPlace(i) {
+				found = append(found, sign{m.quote(extent{i, end}), nil, i})
+			}
 		}
 		switch {
 		case t.used, t.labels, m.prev(i).is(roomLabel):

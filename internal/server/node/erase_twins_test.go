@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"example.com/freezeframe/internal/cluster/shard/tombstone"
 	"example.com/freezeframe/internal/lib/caller"
+	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/server/erasure"
 	"example.com/freezeframe/internal/server/node"
 	"example.com/freezeframe/report"
@@ -62,7 +64,53 @@ func TestALeftAtAfterARestoreStoresNoSessionOfALargeErasedRoom(t *testing.T) {
 	}
 }
 
-// Such a release logged no sessions with an erasure. So the backup, the logs and the request are the same whether the session was
+// crowdAhead is how far ahead the last sessions of a large room are registered.
+const crowdAhead = time.Hour
+
+// afterACrowdsErasure restores a backup from before a large room was made, with the room's erasure as release 4.0.0 logged it.
+func afterACrowdsErasure(t *testing.T, sessions ...report.Session) *cluster {
+	source := start(t, 1, node.Config{})
+	backup := source.backupFile()
+	for i := range 1100 {
+		sessions = append(sessions, report.Session{ID: fmt.Sprint("s", i), Participant: fmt.Sprint("p", i), JoinedAt: time.Now().Add(crowdAhead).UnixMilli()})
+	}
+	source.send("large", sessions...)
+	logged := source.eraseAndLog("large", "")
+	source.down()
+	logged.Sessions = tombstone.Crowd(logged.Sessions)
+	return restore(t, backup, (&erasure.Owed{Erasures: []erasure.Erasure{logged}}).Encode(), 1, node.Config{})
+}
+
+// The log has only the room's latest joined_at, which is the same whether the session was erased or is new. See journal/erased-data-returns.md.
+func TestALargeRoomsErasureThatRelease4LoggedKeepsTheNameOutAndLosesNoNewSession(t *testing.T) {
+	t.Parallel()
+	session := annaAhead("ahead", crowdAhead/2)
+	closed := session
+	closed.LeftAt = session.JoinedAt + 1000
+	for history, erased := range map[string][]report.Session{"erased": {session}, "new": nil} {
+		c := afterACrowdsErasure(t, erased...)
+		c.send("large", closed)
+		if text := c.text("large"); strings.Contains(text, session.Name) || !strings.Contains(text, session.Participant) {
+			t.Errorf("if the session is %s, the room has %s", history, text)
+		}
+	}
+}
+
+func TestALeftAtAfterARestoreStoresNoSessionOfALargeRoomThatRelease4Erased(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expect(t, "the erased session is stored again") {
+		return
+	}
+	session := annaAhead("ahead", crowdAhead/2)
+	c := afterACrowdsErasure(t, session)
+	session.LeftAt = session.JoinedAt + 1000
+	c.send("large", session)
+	if text := c.text("large"); strings.Contains(text, session.Participant) {
+		t.Errorf("the erased session is stored again: %s", text)
+	}
+}
+
+// A release before 4.0.0 logged no sessions with an erasure. So the backup, the logs and the request are the same whether the session was
 // registered ahead and erased, or is a new one that is registered as it ends. See journal/bugs/old-erasure-has-no-sessions.md.
 func TestAnErasureThatAnEarlierReleaseLoggedCannotTellASessionThatWasAheadFromANewOne(t *testing.T) {
 	t.Parallel()

@@ -15,6 +15,7 @@ import (
 	"example.com/freezeframe/internal/cluster/shard/tombstone"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/server/erasure"
 	"example.com/freezeframe/internal/server/node"
 )
@@ -49,9 +50,8 @@ func TestAPlainVouchThatIsRefusedForALossWithholdsNothing(t *testing.T) {
 	})
 }
 
-// Until the absent node returns, the other two have just what they would have if the snapshot were current, and nothing had been erased.
-func TestANodeThatAFalseVouchLeftOutRepeatsItsErasuresThoughItsLogIsAPipe(t *testing.T) {
-	t.Parallel()
+// afterAFalseVouch erases a room and a name with two nodes, and vouches for an earlier snapshot of one while the other is away.
+func afterAFalseVouch(t *testing.T) (_ *cluster, bringBack func()) {
 	const rolledBack, absent, behind = 0, 1, 2
 	c := startWithPipes(t)
 	restart := func(nodes ...int) {
@@ -91,10 +91,30 @@ func TestANodeThatAFalseVouchLeftOutRepeatsItsErasuresThoughItsLogIsAPipe(t *tes
 		}
 		return c.nodes[rolledBack].Ready() == nil && c.nodes[behind].Ready() == nil
 	})
+	return c, func() { restart(absent) }
+}
+
+// The two nodes that run have just what they would have if the snapshot were current, and nothing had been erased.
+// A true vouch must then restore service. See journal/erased-data-returns.md.
+func TestNothingErasedIsServedBeforeTheNodeThatAFalseVouchLeftOutReturns(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expect(t, "the erased room is served") {
+		return
+	}
+	c, bringBack := afterAFalseVouch(t)
+	defer bringBack()
+	if text := c.text("erased-room"); text != "" {
+		t.Errorf("the erased room is served: %s", text)
+	}
+}
+
+func TestANodeThatAFalseVouchLeftOutRepeatsItsErasuresThoughItsLogIsAPipe(t *testing.T) {
+	t.Parallel()
+	c, bringBack := afterAFalseVouch(t)
 	if text := c.text("erased-room"); text == "" {
 		t.Fatal("the vouch has undone nothing")
 	}
-	restart(absent)
+	bringBack()
 	c.eventually("both erasures are repeated", func() bool {
 		_, gone := c.export("erased-room")
 		named, err := c.export("named-room") // which a repeat can break off
