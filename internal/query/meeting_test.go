@@ -3,6 +3,7 @@ package query_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/query"
@@ -25,6 +26,13 @@ type meeting struct {
 	muted, uplink, downlink, slow map[int]runs
 	// reconnecting says when they were between two connections, and so listed no track.
 	reconnecting map[int]runs
+	// crashed says when their app was dead. They return in a new session, and the others' apps drop their tracks after droppedAfter seconds, if that is set.
+	crashed      map[int]runs
+	droppedAfter int64
+	// renamesTracks gives a sender who has returned new track ids. The others list the dead ones too for three more seconds.
+	renamesTracks bool
+	// inventsSpeech has decoders conceal a dead sender's speech with sound, and not with silence.
+	inventsSpeech bool
 	// mutesSendSilence keeps a muted microphone's packets coming, and noCameras leaves only the microphones.
 	mutesSendSilence, noCameras bool
 }
@@ -42,12 +50,46 @@ func (m meeting) rooms() *offline.Rooms {
 		if i < m.senders {
 			s.Role = report.Speaker
 		}
-		orPanic(0, rooms.AddSession("1", &s))
-		for second := range m.seconds {
-			orPanic(0, rooms.AddReport("1", s.ID, m.report(i, second)))
+		for n, stay := range m.staysOf(i) {
+			if n > 0 {
+				s.ID, s.JoinedAt = fmt.Sprint("s-", i, "-", n), at(stay[0])
+			}
+			orPanic(0, rooms.AddSession("1", new(s)))
+			for second := stay[0]; second < stay[1]; second++ {
+				r := m.report(i, second)
+				r.Seq -= stay[0]
+				orPanic(0, rooms.AddReport("1", s.ID, r))
+			}
 		}
 	}
 	return rooms
+}
+
+// staysOf returns the times of a person's sessions.
+func (m meeting) staysOf(i int) (stays runs) {
+	var from int64
+	for _, dead := range m.crashed[i] {
+		stays, from = append(stays, [2]int64{from, dead[0]}), dead[1]
+	}
+	if from < m.seconds {
+		stays = append(stays, [2]int64{from, m.seconds})
+	}
+	return stays
+}
+
+// isDropped reports whether a sender has been dead for so long that nobody lists their tracks.
+func (m meeting) isDropped(sender int, second int64) bool {
+	return m.droppedAfter > 0 && m.crashed[sender].has(second) && m.crashed[sender].has(second-m.droppedAfter)
+}
+
+// fromTheDead is what a viewer gets of a track whose sender has crashed.
+func (m meeting) fromTheDead(sender int, sent report.Sent) report.Received {
+	sent.Packets, sent.Frames = report.N(0), report.N(0)
+	got := receivedOf(sender, sent, false)
+	if sent.Kind == report.Audio && m.inventsSpeech {
+		got.ConcealedMs, got.SilentConcealedMs = report.N(1000), report.N(0)
+	}
+	return got
 }
 
 func (m meeting) report(i int, second int64) *report.Report {
@@ -62,10 +104,18 @@ func (m meeting) report(i int, second int64) *report.Report {
 	}
 	for sender := range m.senders {
 		for _, sent := range m.sentBy(sender, second) {
-			if sender == i {
+			switch {
+			case sender == i:
 				r.Sent = append(r.Sent, sent)
-			} else {
+			case m.isDropped(sender, second):
+			case m.crashed[sender].has(second):
+				r.Received = append(r.Received, m.fromTheDead(sender, sent))
+			default:
 				r.Received = append(r.Received, receivedOf(sender, sent, m.uplink[sender].has(second) || m.downlink[i].has(second)))
+				if m.renamesTracks && m.crashed[sender].has(second-3) && m.droppedAfter == 0 {
+					sent.Track = strings.TrimSuffix(sent.Track, "-again")
+					r.Received = append(r.Received, m.fromTheDead(sender, sent))
+				}
 			}
 		}
 	}
@@ -91,6 +141,9 @@ func (m meeting) sentBy(sender int, second int64) []report.Sent {
 	}
 	for i := range tracks {
 		t := &tracks[i]
+		if m.renamesTracks && len(m.crashed[sender]) > 0 && second >= m.crashed[sender][0][1] {
+			t.Track += "-again"
+		}
 		t.Muted, t.Kbps, t.Lost = report.FlagIf(muted), report.N(t.Packets.Int()*int64(1+7*i)), report.N(0)
 		if m.uplink[sender].has(second) {
 			t.Lost = report.N(t.Packets.Int() * 4 / 5)

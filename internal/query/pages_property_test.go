@@ -111,6 +111,8 @@ type scene struct {
 	pages
 	span     clock.Span
 	verdicts map[string]*verdict.Verdict
+	// rejoins is how many have a second session, which a long step counts beside the first.
+	rejoins int
 }
 
 func judged(v *verdict.Verdict) clock.Span { return clock.Span{From: v.Start, To: v.End} }
@@ -155,13 +157,13 @@ func (s scene) checkTimeline(step int64) {
 		if isShared(v) {
 			want = v.Affected
 		}
-		if got := slices.Max(chart.Everyone.Hit[chart.Index(v.Start) : chart.Index(v.End-1)+1]); got < want {
+		if got := slices.Max(chart.Everyone.Hit[chart.Index(max(v.Start, s.span.From)) : chart.Index(min(v.End, s.span.To)-1)+1]); got < want {
 			s.Fatalf("%s gets %q, and in steps of %d ms, %d are hit", who, v.Sentence, step, got)
 		}
 	}
 	_, most := s.hit()
 	for n, hit := range chart.Everyone.Hit {
-		if hit > most || hit > 0 && !chart.Between(n, n+1).Overlaps(fault.Aftermath(troubled)) {
+		if hit > most+s.rejoins || hit > 0 && !chart.Between(n, n+1).Overlaps(fault.Aftermath(troubled)) {
 			s.Fatalf("%d are hit in step %d of %d ms, and %d verdicts have episodes, within %v", hit, n, step, most, troubled)
 		}
 	}

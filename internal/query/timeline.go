@@ -226,7 +226,10 @@ func (v *visit) look(need needs) (*sight, error) {
 	if s.Hearsay, err = v.hearsay(s); err != nil {
 		return nil, err
 	}
-	return s, v.countEveryone(s)
+	if err := v.countEveryone(s); err != nil || s.count != nil {
+		return s, err
+	}
+	return s, v.followCrashes(s)
 }
 
 // Moment shows a room in the second that holds a time.

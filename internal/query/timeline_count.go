@@ -27,7 +27,7 @@ func (v *visit) media(s *sight, byRelay bool) (timeline.Media, error) {
 	return v.refine(s, m, byRelay)
 }
 
-// refine gives an estimate what the tracks' counts in each step cannot tell: how the trouble lay within a long step, and who had no connection.
+// refine gives an estimate what the tracks' counts in each step cannot tell: how the trouble lay within a long step, and who had no track.
 func (v *visit) refine(s *sight, m timeline.Media, byRelay bool) (timeline.Media, error) {
 	if seconds := s.SecondsQuery(s.senders); seconds != nil {
 		answer, err := v.ask.Ask(seconds)
@@ -36,12 +36,14 @@ func (v *visit) refine(s *sight, m timeline.Media, byRelay bool) (timeline.Media
 		}
 		m = s.WithSeconds(s.senders, seconds, answer).Media(s.senders, byRelay)
 	}
-	if q := s.ReconnectionsQuestion(&s.census); q != nil && !s.flooded && len(m.Tracks)+m.MoreTracks <= window.MaxWitnessTracks {
-		answer, err := v.ask(&scan.Question{Toll: q})
+	if q := s.UnlistedQuestion(&s.census); q != nil && !s.flooded && len(m.Tracks)+m.MoreTracks <= window.MaxWitnessTracks {
+		// A lost sender's own reports tell a crash from leaving.
+		lost := slices.Concat(s.Removal.Senders, s.lostDuring(q.Span.Widen(searchMargin, 0), s.Senders()))
+		toll, err := v.askToll(s, q, slices.Compact(slices.Sorted(slices.Values(lost))))
 		if err != nil {
 			return m, err
 		}
-		m.AddReconnections(v.grid, cmp.Or(answer.Toll, new(timeline.Toll)))
+		m.AddUnlisted(v.grid, &s.census, cmp.Or(toll, new(timeline.Toll)))
 	}
 	return m, nil
 }
@@ -146,5 +148,5 @@ func (v *visit) sample(s *sight) (*timeline.Headcount, error) {
 			people, sessions[viewer.Participant] = append(people, viewer.Participant), append(sessions[viewer.Participant], viewer.Session)
 		}
 	}
-	return v.countReadable(people, sessions)
+	return v.countReadable(people, sessions, rules.Reads(v.grid.Cover(s.Removal.Span)))
 }

@@ -5,6 +5,7 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/rules"
 	"example.com/freezeframe/internal/diagnosis/timeline"
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/apierr"
 )
@@ -28,9 +29,9 @@ func toCount(everyone []scan.Member, grid timeline.Grid) (participants []string,
 }
 
 // countReadable is a headcount for a sample, which may leave out those who are too large to read.
-func (v *visit) countReadable(people []string, sessions map[string][]string) (*timeline.Headcount, error) {
+func (v *visit) countReadable(people []string, sessions map[string][]string, ends clock.Span) (*timeline.Headcount, error) {
 	people = slices.Compact(slices.Sorted(slices.Values(people)))
-	count, _, err := v.headcount(people, sessions, rules.Reads(v.grid.Span))
+	count, _, err := v.headcount(people, sessions, ends)
 	if !apierr.Is(err, apierr.TooLarge) {
 		return count, err
 	}
@@ -39,7 +40,7 @@ func (v *visit) countReadable(people []string, sessions map[string][]string) (*t
 		return all, nil
 	}
 	for half := range slices.Chunk(people, (len(people)+1)/2) {
-		count, err = v.countReadable(half, sessions)
+		count, err = v.countReadable(half, sessions, ends)
 		if err != nil {
 			return nil, err
 		}

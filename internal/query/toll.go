@@ -80,11 +80,17 @@ func (v *visit) toll(s *sight, q *timeline.TollQuestion) (_ *timeline.Toll, err 
 	q.Everybody, q.Budget = s.count != nil, tollBudget/int64(max(1, s.lanes))
 	senders, streams := tolledStreams(s.series, q.Faults)
 	// A sender whose tracks were removed before the span began is in none of its cells.
-	senders = append(senders, slices.DeleteFunc(slices.Clone(s.named), func(who string) bool { return slices.Contains(senders, who) })...)
-	q.Streams, q.Senders = streams, make([][]byte, q.Parts())
+	senders = append(senders, slices.DeleteFunc(slices.Concat(s.named, s.Removal.Senders), func(who string) bool { return slices.Contains(senders, who) })...)
 	for i := range streams {
 		streams[i].Airtime = s.Hearsay[streams[i].Stream]
 	}
+	q.Streams = streams
+	return v.askToll(s, q, senders)
+}
+
+// askToll gives a question the reports of some senders, and puts it to the lanes.
+func (v *visit) askToll(s *sight, q *timeline.TollQuestion, senders []string) (_ *timeline.Toll, err error) {
+	q.Senders = make([][]byte, q.Parts())
 	for part := range q.Senders {
 		var all scan.Accounts
 		for some := range slices.Chunk(senders, sendersAtOnce) {

@@ -166,7 +166,7 @@ func (q *evaluation) heedChronic(findings []chronicFinding) error {
 }
 
 func (f *chronicFinding) judge(hitInTurn truth) result {
-	found := result{branch: "relay-chronic"}
+	found := result{branch: "relay-chronic", stretch: f.Seconds.Span()}
 	switch {
 	case f.Control == relayvote.Uncontrolled:
 		found.rule = ruleChronicUncontrolled

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
 )
 
 // A table is read from the top, and the first row whose facts all hold decides. A section's rows are tried
@@ -39,6 +40,8 @@ type result struct {
 	branch   string
 	rule     rule
 	suspects []verdict.Blame
+	// stretch is the time throughout which a chronic relay failed its people.
+	stretch clock.Span
 }
 
 // decide returns the result of the first row that fits and accuses no acquitted relay, and the zero result if there is none.

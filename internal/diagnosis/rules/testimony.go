@@ -9,6 +9,7 @@ import (
 	"example.com/freezeframe/internal/diagnosis/fault"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/report"
 )
@@ -29,38 +30,75 @@ type Testimony struct {
 	juror
 }
 
-// testimonyOf returns what a person's ticket on the time of a lead says of each fault then.
-func (j *jury) testimonyOf(who juror) (said []Testimony, _ error) {
-	span := who.lead.Span
-	if !who.lead.Rest {
+// testimonyOf returns what a person's tickets on the time of a lead say of each fault then.
+func (j *jury) testimonyOf(who juror) (said []Testimony, err error) {
+	defer func() {
+		if apierr.Is(err, apierr.TooLarge) {
+			said, err = nil, nil // one person's reports must not cost the room its episodes
+		}
+	}()
+	lead, span := who.lead, who.lead.Span
+	if !lead.Rest {
 		span = span.Widen(juryMarginMs, juryMarginMs)
 	}
-	if who.lead.Open {
-		span.To = max(span.To, j.Span.To)
-	}
 	ticket, v, err := j.ticketOf(who.participant, span)
+	if err != nil {
+		return nil, err
+	}
+	// A ticket judges only its worst episodes, so one on all the time after an open lead could pass over the lead's own.
+	// What goes on where the counts show nothing, as after a crash, therefore gets a ticket of its own.
+	if until := ticket.lostUntil(lead); lead.Open && until > lead.Span.To+episode.LullMs {
+		goesOn := func(f *finding) bool { return f.span.To > lead.Span.To+episode.LullMs }
+		if said, err = ticket.testimonies(v, who, func(f *finding) bool { return f.span.Overlaps(lead.Span) && !goesOn(f) }); err != nil {
+			return nil, err
+		}
+		if until >= episode.Reads(span).To-window.Reach {
+			until = max(until, j.Span.To)
+		}
+		if ticket, v, err = j.ticketOf(who.participant, clock.Span{From: span.From, To: until}); err != nil {
+			return nil, err
+		}
+		later, err := ticket.testimonies(v, who, func(f *finding) bool { return goesOn(f) && f.span.From <= lead.Span.To+episode.LullMs })
+		return append(said, later...), err
+	}
 	// A lead may be a small part of their episode, and the verdict on a part may differ from that on the whole.
-	if err == nil && !who.lead.Rest && len(ticket.findings) > 0 {
+	if !lead.Rest && len(ticket.findings) > 0 {
 		if whole := ticket.findings[0].span.Intersect(j.Span); whole.Length() > 2*whole.Intersect(span).Length() {
-			ticket, v, err = j.ticketOf(who.participant, span.Cover(whole))
+			if ticket, v, err = j.ticketOf(who.participant, span.Cover(whole)); err != nil {
+				return nil, err
+			}
 		}
 	}
-	for i := 0; i < len(ticket.findings) && err == nil; i++ {
-		f := ticket.findings[i]
+	return ticket.testimonies(v, who, func(f *finding) bool { return f.span.Overlaps(lead.Span) })
+}
+
+// lostUntil returns until when the person lost a lead's senders, from its time on and as far as their ticket reads.
+func (q *evaluation) lostUntil(lead *Lead) (until int64) {
+	senders := lead.Senders()
+	for _, e := range q.Episodes {
+		if slices.Contains(senders, e.From) && e.Span.Overlaps(lead.Span.Widen(0, episode.LullMs)) {
+			until = max(until, e.Span.To)
+		}
+	}
+	return until
+}
+
+// testimonies words some of the findings of a ticket, whose verdict is given.
+func (q *evaluation) testimonies(v *verdict.Verdict, who juror, wanted func(*finding) bool) (said []Testimony, _ error) {
+	for i, f := range q.findings {
 		// A juror's own audience is for that audience's tickets to tell of, unless the verdict is on it.
-		if !f.span.Overlaps(who.lead.Span) || i > 0 && f.facts.Viewer == nil {
+		if !wanted(f) || i > 0 && f.facts.Viewer == nil {
 			continue
 		}
 		if i > 0 && f.Side != verdict.Viewer {
 			v = new(verdict.Verdict)
-			_, err = ticket.callWitnesses(v, f, listedWitnesses)
+			if _, err := q.callWitnesses(v, f, listedWitnesses); err != nil {
+				return nil, err
+			}
 		}
-		said = append(said, ticket.testify(f, v, who))
+		said = append(said, q.testify(f, v, who))
 	}
-	if apierr.Is(err, apierr.TooLarge) {
-		return nil, nil // one person's reports must not cost the room its episodes
-	}
-	return said, err
+	return said, nil
 }
 
 func (j *jury) ticketOf(participant string, span clock.Span) (*evaluation, *verdict.Verdict, error) {
@@ -79,6 +117,11 @@ func (q *evaluation) testify(f *finding, counted *verdict.Verdict, who juror) Te
 		if !lead.Open {
 			span.To = dated.To
 		}
+	}
+	// A bout of a chronic relay stands for all the time by which its verdict convicts the relay, as far as the juror was there.
+	if viewer := f.facts.Viewer; f.rule.name == ruleChronic.name && viewer != nil {
+		stay := viewer.Reports[0].Interval().Cover(viewer.Reports[len(viewer.Reports)-1].Interval())
+		span = span.Cover(f.stretch.Intersect(stay))
 	}
 	t := Testimony{Suspects: f.suspects, Witnesses: counted.Witnesses, Fault: q.faultOf(f), juror: who}
 	t.Fault.Span, t.Tags = span.Cover(f.span), map[string]report.Tags{}

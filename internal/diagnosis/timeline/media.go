@@ -7,6 +7,7 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/rules"
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/window"
 )
 
@@ -38,6 +39,10 @@ type Crowd struct {
 	more    [][]window.Series // those that are not shown
 	// Hearsay has what viewers were told of the streams whose senders make no reports.
 	Hearsay map[window.Stream]episode.Airtime
+	// Rejoined has when the streams were off whose senders began a session, by all of their sessions together.
+	Rejoined map[window.Stream][]clock.Span
+	// Removal is set if the grid begins while many have no track of senders whom they lost before it.
+	Removal Removal
 	// worstSeconds has, for the long steps whose seconds were read, each stream on each relay as if all the step were like its worst second.
 	worstSeconds map[int]map[place]viewing
 }
@@ -155,10 +160,14 @@ func (c *Crowd) listedRelays(byRelay bool) (listed map[string]Audience, more int
 // maxListedSessions bounds the sessions that a Moment lists.
 const maxListedSessions = 100
 
-// MomentQuery asks who may have been hit in the middle of a grid of one step. Where a camera made too few frames, that is anybody on its viewers' relays.
+// MomentQuery asks who may have been hit in the middle of a grid of one step. Where a camera made too few frames, or a lost sender's tracks were removed,
+// that is anybody on their viewers' relays.
 func (c *Crowd) MomentQuery(senders []Uplink) *window.Query {
 	q := &window.Query{Moments: []window.Moment{{At: c.grid.From + c.grid.Step/2, Limit: maxListedSessions}}}
 	moment, relays := &q.Moments[0], map[string]bool{}
+	for _, relay := range c.Removal.Relays[:min(len(c.Removal.Relays), maxListedSessions)] {
+		relays[relay] = true
+	}
 	for _, stream := range slices.Concat(c.streams, c.more) {
 		sending := c.sending(stream[0].Stream, senders)
 		switch sending.in(0) {

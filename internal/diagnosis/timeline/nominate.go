@@ -133,7 +133,7 @@ func (n *nominator) read(set *summary.Set) {
 			}
 		}
 	})
-	if n.Reconnections || n.Everybody {
+	if n.Unlisted || n.Everybody {
 		return
 	}
 	var on []clock.Span

@@ -57,6 +57,9 @@ func (c *Crowd) sending(stream window.Stream, senders []Uplink) (s sending) {
 			continue
 		}
 		pauses, sends := u.Off[stream.Track]
+		if together, known := c.Rejoined[stream]; known {
+			pauses, sends = together, true
+		}
 		if !sends {
 			continue
 		}

@@ -50,6 +50,9 @@ func (c *Crowd) Stretches(senders []Uplink) []clock.Span {
 		}
 	}
 	var stretches []clock.Span
+	if !c.Removal.Span.Empty() {
+		stretches = append(stretches, c.Removal.Span)
+	}
 	for step := range troubled {
 		if !troubled[step] {
 			continue
@@ -59,7 +62,7 @@ func (c *Crowd) Stretches(senders []Uplink) []clock.Span {
 		case last < 0 || s.From-stretches[last].To >= stretchGap:
 			stretches = append(stretches, s)
 		case s.To-stretches[last].From <= longestStretch:
-			stretches[last].To = s.To
+			stretches[last].To = max(stretches[last].To, s.To)
 		case s.To > stretches[last].To:
 			stretches = append(stretches, clock.Span{From: max(s.From, stretches[last].To), To: s.To})
 		}

@@ -99,6 +99,8 @@ type Uplink struct {
 	Unmade map[string][]clock.Span `json:"-" cbor:"unmade,omitempty"`
 	// Failing says, for each track that was ever off, when the sender's reports show it on and in trouble.
 	Failing map[string][]clock.Span `json:"-" cbor:"failing,omitempty"`
+	// Joined is when the session did.
+	Joined int64 `json:"-" cbor:"joined,omitempty"`
 }
 
 // Person is one participant over a span: the complainant, or any witness.

@@ -52,7 +52,7 @@ func (q *TollQuestion) partOf(at int64) int { return int((at - q.around().From) 
 
 // Need returns what the question reads of a lane's windows.
 func (q *TollQuestion) Need() *summary.Need {
-	need := &summary.Need{Hurts: !q.Reconnections && !q.Everybody}
+	need := &summary.Need{Hurts: !q.Unlisted && !q.Everybody}
 	need.Add(clock.Span{From: q.around().From - window.Blur, To: q.Span.To + TollReadsAfter}, q.around())
 	return need
 }
@@ -161,7 +161,7 @@ func (t *tollTaker) makeReadings(senders Senders, late func() error) error {
 func (t *tollTaker) counted(losses []episode.Loss, span clock.Span, reader *episode.LossReader) (parts []episode.Loss) {
 	var times []clock.Span
 	for _, l := range losses {
-		if !l.Span.Overlaps(span) || t.Reconnections && l.Unlisted != episode.BetweenConnections {
+		if !l.Span.Overlaps(span) || t.Unlisted && l.Unlisted == 0 {
 			continue
 		}
 		times = append(times[:0], l.Span.Intersect(span))

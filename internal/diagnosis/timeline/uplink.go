@@ -25,7 +25,7 @@ func SenderReads(g Grid) clock.Span { return rules.Reads(g.Span) }
 
 // UplinkOf lays a session's reports on the grid.
 func UplinkOf(g Grid, s *report.Session, reports []account.Placed) Uplink {
-	u := Uplink{Session: s.ID, Participant: s.Participant, Name: s.Name, Role: s.Role}
+	u := Uplink{Session: s.ID, Participant: s.Participant, Name: s.Name, Role: s.Role, Joined: s.JoinedAt}
 	u.Off, u.Unmade, u.Failing = map[string][]clock.Span{}, map[string][]clock.Span{}, map[string][]clock.Span{}
 	columns(g, &u.Reports, &u.Limited, &u.Muted, &u.Hidden)
 	columns(g, &u.Kbps, &u.RTT, &u.Packets, &u.Lost)
