@@ -94,3 +94,16 @@ A node writes those 8.6 MB again at each start, as it does the whole list. With 
 ## The upgrade
 
 Three processes of 4.0.0 were replaced one by one, and at each step a room was erased and registered again at every node. Until the cluster reached version 7, all three stored it again, as 4.0.0 does. From then on none did, and a reload worked at each. After a crash of all three, every room was as before. A restore of a backup by 4.0.0 then took the logs of both releases.
+
+## What no bytes can tell
+
+Two cases still break P39, and each has a test that is expected to fail. In each, a second history leaves the same bytes and needs the opposite answer.
+
+| case | its twin | what keeping P39 would cost the twin |
+| --- | --- | --- |
+| Release 4.0.0 erased a room of over 1,000, the backup lacks it, and the backend sends the `left_at` of a session that was registered ahead | The session is new, and is registered as it ends. That release logged one entry for the room, with its latest `joined_at`, and one session more or less does not change it | Its registration, which was acknowledged, and its reports |
+| A disk is rolled back with its audit file, and is vouched for while the other node that made an erasure is away | The snapshot is current, and nothing was erased | P35: a true vouch must restore service while that node is away |
+
+In the first, the session is stored and its name is not, which `TestALargeRoomsErasureThatRelease4LoggedKeepsTheNameOutAndLosesNoNewSession` holds for both histories.
+
+One part of the first could be mended, and was not. A cluster that has been upgraded still has each erased session's tombstone, and could log their fingerprints afterwards. That needs a search of the shards by a room's hash, and does nothing for a cluster that is lost while it runs 4.0.0.

@@ -100,11 +100,31 @@ A million viewers were not measured. A lane's work does not depend on the others
 
 A report that has not come names no relay, so a timeline had only the room's count, and drew a silent relay as healthy. A lane could look up each owing session's last relay, but a keynote's timeline reads no intervals, and all of its sessions owe their last seconds. So the asker puts the room's count to the rows whose audience fell as it rose, and shares the rest among all. That takes no round. Like `expected`, it depends on when one asks, which the fault harness took for 206 wrong timelines until it left the field out.
 
+## A large room beside a crash
+
+`TestBesideACrashEveryPageSaysWhatEverybodysVerdictSays` kills a sender in a random meeting, and holds a large room's estimate against everybody's reports and verdicts. Each disagreement was a place where the estimate knew less than the reader does.
+
+| how it showed | cause | change |
+| --- | --- | --- |
+| The timeline had nobody hit in the 4 s before the sender was back, and the moment had everybody | Each session said by itself when its tracks were off, and a new one excuses the time before it | A lost sender who began a session is read whole, as a verdict reads them |
+| Nobody was hit once the viewers' apps had dropped the dead tracks | No count shows a track that is not listed | The toll that found reconnections now counts all that is lost with no track listed. A view that begins in such a time looks back two minutes |
+| The list lacked that time, and so the file lacked some of it | A juror's finding had to overlap the lead, which ends with the counts | What goes on after an open lead gets a ticket of its own |
+| A brief fault just before a crash was in no list, or only at some zooms | An open lead's ticket ran to the end of the search, and a ticket judges only its worst episodes | Its first ticket keeps to the lead |
+
+I had expected the moment to be wrong, as the tester had seen it count everybody. It was right, and the timeline was not. My first count of removed tracks gave a long step more people hit than the room had, so it is now bounded by those who reported.
+
+Of 120 seeds that I had not looked at, 3 still fail. One has a second's difference at the end of a long step, one a loss of 3 s between a mute and a crash, and one three faults at once, of which one gets another side at another zoom.
+An estimate also excuses the first seconds of a new session whatever else fails in them, and counts removed tracks for two minutes, on the row for everyone alone.
+
+## Chronic relays
+
+A chronic relay's episode was dated by leads that followed each other, and a large room has no lead for one viewer's bout. It now covers the stretch by which its juror's verdict convicts the relay. Of 40 scenes (`-run OnEveryKind -agree-kinds relay-chronic -agree-seeds 40`), 15 failed before, and 7 of those still do.
+
+What is left lies in the verdicts: one names a chronic relay only if its span holds about a minute of the fault, so the same bout gets the relay in one span and the viewer in another. Hearing everybody who had a bout mended none of 24 scenes, and was undone.
+
 ## What was not done
 
 - **Less code.** The aim was 1,800 lines fewer. About 1,450 were deleted and 2,400 added, and the later fixes added more. An audience's counts are still needed for a sender's own ticket, and leads, classes and the contest are new.
 - **A large room's timeline** is still an estimate from the counts, since it has 200 ms. A long step now has its worst second, as far as a budget allows, so it counts too few if different people are hit in different seconds on one relay.
 - **An incident's count** is its verdicts', and not the sum of the contest's decisions. That would need a toll for each judgement of an open incident. So a file can be shorter than the count where two faults overlap.
-- **Chronic relays.** A verdict names one only if its span holds about a minute of the fault, so one person's bouts get different verdicts, and the jury hears only some. In 5 of 16 such scenes, a list lacked somebody's bout or differed from the timeline's.
-- **A large room beside a crash.** While a sender's app is dead, a moment can count everybody as hit where the timeline does not, and a 30 s timeline can list a fault as another side than the list does. Each was seen in one scripted room of 400, and has no test.
 - **The provisional timeline** that [once differed from its replay](record-4.0.0.md#what-was-not-explained) did not come back in `TestAProvisionalTimelineUnderLoadHasTheEpisodesOfItsReplay`. The code that judged it is gone, and the fault harness now prints both sides' episodes.

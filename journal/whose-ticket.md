@@ -67,7 +67,8 @@ The test then wrote two more sets. The table counts the tickets that get another
 | 34, 54 tickets, written after the mends for 33 | 12, 12 | 8, 10 | 8, 9 | 1, 3 |
 
 So the mends for one set did next to nothing for the next, and a fifth set would find more. Over half of each set is aimed at the reader.
-The four that are left are not in the files. One is a greeting, "Anna," which on one line is the plain form. Three are in a test that is marked as a known bug.
+The four that were left are not in the files. One is a greeting, "Anna," which on one line is the plain form.
+The other three are now asked back: a quotation with another mark than `>`, a label with a verb ("Ingrid replied:"), and the partner in "your chat with Ingrid". Of 11 variants that I then wrote, 3 were misread at first sight. Two needed more marks, and one the rule that a name which opens several sentences of a single line is a speaker's. None of this cost a question on the labelled tickets.
 
 On the labelled tickets, with the episode that they mean, the needless questions went from 156 to 153 as written, and from 220 to 224 on one line. These wider rules were tried, and cost too much:
 
@@ -105,5 +106,8 @@ I guessed that those were the judged episode's own edges, and left such signs ou
 
 ## What is left
 
-Of the 5,229 older tickets, 39 still get "no episode" under another time, zone or room than was meant if the person had none anywhere, against 50 before. They have the label `agreeing`.
+Of the 5,229 older tickets, 25 still get "no episode" under another time, zone or room than was meant if the person had none anywhere, against 50 before this design and 39 just after it. They have the label `agreeing`.
 That answer is then true of the time that was meant too, and with an episode at that time none of them is misread. Asking about all would take [hundreds of questions](unused-words.md#what-a-reading-assumes). A test that is marked as a known bug holds the reader to them.
+
+The last 14 went with narrow doubts, which were fitted to them and cost no question: a noun that owns the time ("the 8pm group"), a habit ("most nights"), a title in place of a room, a town that the gazetteer has on another continent, and a room that the text sets apart from the trouble.
+Doubting every unexplained word beside a time outside the trouble's clause caught one more, for 9 questions. Doubting every town in a signature caught none, for one. Half of the 25 turn on a zone that only an address, a firm or a phone number hints at.
