@@ -129,9 +129,6 @@ func (m *message) standsApart(name extent, s standing) bool {
 	if s <= signed || m.prev(name.first).is(label, from) {
 		return false
 	}
-	if m.opensTurns(name) {
-		return true
-	}
 	told := slices.IndexFunc(m.tokens, func(t token) bool { return t.used || plainTrouble(t) })
 	for i := name.end; i < min(len(m.tokens), name.end+longestClause); i++ {
 		t := &m.tokens[i]
@@ -150,31 +147,24 @@ func (m *message) standsApart(name extent, s standing) bool {
 	return notice && m.find(third) == nil
 }
 
-// opensTurns reports whether a name stands more than once in a text that has lost its lines, each time just before a sentence's first word.
-func (m *message) opensTurns(name extent) bool {
-	turns := 0
-	for i := 0; i < len(m.tokens) && m.oneLine && m.cased; i++ {
-		if m.tokens[i].key != m.tokens[name.first].key {
-			continue
-		}
-		// The name's own run may have taken that word in, so it goes by a first name and a surname.
-		if follows := m.next(i + 2); !properCase(follows.text) || follows.labels {
-			return false
-		}
-		turns++
-	}
-	return turns > 1
-}
-
-// isReadersPartner reports whether the text has a name, anywhere, as that of whom its reader dealt with: "your chat with Ingrid Holm".
-// Such a text was written to the customer, so the name is that of the other party.
-func (m *message) isReadersPartner(name extent) bool {
+// unmarkedSpeakers returns the first words of the names that are another party's, wherever in the text they stand.
+func (m *message) unmarkedSpeakers() map[string]bool {
+	speakers, opened, spoiled := map[string]bool{}, map[string]int{}, map[string]bool{}
 	for i := range m.tokens {
-		if m.tokens[i].key == m.tokens[name.first].key && strings.HasSuffix(" "+m.prev(i).key, " with") && m.phraseHas(i-1, "your") {
-			return true
+		key := m.tokens[i].key
+		// "Your chat with Ingrid Holm" was written to the customer.
+		if strings.HasSuffix(" "+m.prev(i).key, " with") && m.phraseHas(i-1, "your") {
+			speakers[key] = true
 		}
+		// In a text that has lost its lines, a speaker's name and surname stand just before a sentence's first word each time.
+		follows := m.next(i + 2)
+		opened[key]++
+		spoiled[key] = spoiled[key] || !m.oneLine || !m.cased || !properCase(follows.text) || follows.labels
 	}
-	return false
+	for key, times := range opened {
+		speakers[key] = speakers[key] || times > 1 && !spoiled[key]
+	}
+	return speakers
 }
 
 // phraseHas reports whether a word is among the few that lead up to the token at i.
