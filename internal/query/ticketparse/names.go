@@ -165,7 +165,7 @@ func (m *message) phrases() (found []phrase, v voice) {
 		p.shows = p.shows || m.stills(e.end)
 		p.tells = p.tells && (m.next(e.end).key != "had" || m.next(e.end+1).key != "to")
 		p.afterWriter = p.afterWriter || m.speaksOfWriter(e)
-		p.borrowed = joinsIn || byOthers(i, p.standing) || m.creditsSaying(i) || m.standsApart(e, p.standing) || speakers[m.tokens[i].key] && p.standing > introduced
+		p.borrowed = joinsIn || byOthers(i, p.standing) || m.creditsSaying(i) || m.standsApart(e, p.standing) || speakers[m.tokens[i].text] && p.standing > introduced
 		p.addressed = p.standing == bystander && i < end && scene.addressed(scene.around(e))
 		inText := p.standing >= inProse && !signs && !m.tokens[i].signature
 		p.besideWriter = scene.struck && inText && (scene.clears(e) || m.clauseHas(e.end, suffers) && !scene.isQuoted(e))

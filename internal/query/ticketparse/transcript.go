@@ -151,18 +151,18 @@ func (m *message) standsApart(name extent, s standing) bool {
 func (m *message) unmarkedSpeakers() map[string]bool {
 	speakers, opened, spoiled := map[string]bool{}, map[string]int{}, map[string]bool{}
 	for i := range m.tokens {
-		key := m.tokens[i].key
+		word := m.tokens[i].text
 		// "Your chat with Ingrid Holm" was written to the customer.
 		if strings.HasSuffix(" "+m.prev(i).key, " with") && m.phraseHas(i-1, "your") {
-			speakers[key] = true
+			speakers[word] = true
 		}
 		// In a text that has lost its lines, a speaker's name and surname stand just before a sentence's first word each time.
 		follows := m.next(i + 2)
-		opened[key]++
-		spoiled[key] = spoiled[key] || !m.oneLine || !m.cased || !properCase(follows.text) || follows.labels
+		opened[word]++
+		spoiled[word] = spoiled[word] || !m.oneLine || !m.cased || !properCase(follows.text) || follows.labels
 	}
-	for key, times := range opened {
-		speakers[key] = speakers[key] || times > 1 && !spoiled[key]
+	for word, times := range opened {
+		speakers[word] = speakers[word] || times > 1 && !spoiled[word]
 	}
 	return speakers
 }
