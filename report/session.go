@@ -19,4 +19,27 @@ type Session struct {
 	JoinedAt    int64  `json:"joined_at,omitzero"`
 	LeftAt      int64  `json:"left_at,omitzero"`
 	Tags        Tags   `json:"tags,omitzero"`
+	Remark
+}
+
+// Remark is what a backend may say of a session at any time, as it may LeftAt. No finding depends on it.
+type Remark struct {
+	// LeftReason is the platform's own word for why the stay ended.
+	LeftReason string `json:"left_reason,omitzero"`
+	// Measured is false if the session's player cannot report.
+	Measured Flag `json:"measured,omitzero"`
+}
+
+// Unmeasured reports whether the session's player cannot report, so that it owes nothing.
+func (r Remark) Unmeasured() bool { return r.Measured == False }
+
+// Then returns what stands after a later remark. The latest reason does, and an unmeasured session stays so, since the watermark has not waited for it.
+func (r Remark) Then(later Remark) Remark {
+	if later.LeftReason != "" {
+		r.LeftReason = later.LeftReason
+	}
+	if later.Unmeasured() {
+		r.Measured = False
+	}
+	return r
 }

@@ -31,7 +31,8 @@ func validTime(ms int64) bool { return uint64(ms) < MaxTime }
 
 // Validate says what is wrong with the session, if anything.
 func (s *Session) Validate() error {
-	if err := errors.Join(CheckID("session", s.ID), CheckID("participant", s.Participant), checkText("name", s.Name, MaxNameBytes), s.Tags.validate()); err != nil {
+	if err := errors.Join(CheckID("session", s.ID), CheckID("participant", s.Participant), checkText("name", s.Name, MaxNameBytes), s.Tags.validate(),
+		checkText("left_reason", s.LeftReason, MaxIDBytes)); err != nil {
 		return err
 	}
 	switch {

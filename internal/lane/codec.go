@@ -15,6 +15,7 @@ import (
 type record struct {
 	session
 	frontier, moved int64
+	remark          report.Remark
 	// layout, like that of a waitingState, is one more than an index in State.Layouts, or 0.
 	layout  int64
 	waiting []waitingState
@@ -73,14 +74,17 @@ const (
 )
 
 // recordHead is as much of a record as a lane needs of a session that stays packed.
-type recordHead struct{ slot, flags, heard, frontier, leftAt int64 }
+type recordHead struct {
+	slot, flags, heard, frontier, leftAt int64
+	remark                               report.Remark
+}
 
 func (h *recordHead) layout() int64 { return h.flags >> flagBits }
 
 func (c *coder) head(h *recordHead, base int64) {
 	c.number(&h.slot, 0)
 	c.number(&h.flags, 0)
-	c.number(&h.leftAt, 0)
+	c.leaving(h)
 	c.number(&h.heard, base)
 	if h.flags&flagSettled != 0 {
 		h.frontier = ledger.Settled
@@ -89,10 +93,27 @@ func (c *coder) head(h *recordHead, base int64) {
 	}
 }
 
+// leaving codes left_at and, if there is one, the remark. The flags have no bit to spare for that, so left_at is then inverted.
+func (c *coder) leaving(h *recordHead) {
+	left := h.leftAt
+	if h.remark != (report.Remark{}) && !c.reading {
+		left = ^left
+	}
+	c.number(&left, 0)
+	if left >= 0 {
+		h.leftAt, h.remark = left, report.Remark{}
+		return
+	}
+	reason, measured := []byte(h.remark.LeftReason), int64(h.remark.Measured)
+	c.bytes(&reason)
+	c.number(&measured, 0)
+	h.leftAt, h.remark = ^left, report.Remark{LeftReason: string(reason), Measured: report.Flag(measured)}
+}
+
 // record codes a record whose times are near a base.
 func (c *coder) record(r *record, base int64) {
 	l, run, tipErr := &r.ledger, &r.ledger.Tip, int64(r.tipErr)
-	h := recordHead{slot: int64(r.slot), heard: r.heard, frontier: r.frontier, leftAt: r.leftAt, flags: r.layout<<flagBits | int64(
+	h := recordHead{slot: int64(r.slot), heard: r.heard, frontier: r.frontier, leftAt: r.leftAt, remark: r.remark, flags: r.layout<<flagBits | int64(
 		flagIf(r.tipLast, flagTipLast)|flagIf(r.frontier == ledger.Settled, flagSettled)|flagIf(r.steady, flagSteady)|
 			flagIf(l.Finished(), flagFinished)|flagIf(l.Gaps() > 0 || r.loose != nil, flagDisorder)|flagIf(len(r.waiting) > 0, flagWaiting))}
 	c.head(&h, base)
@@ -114,7 +135,7 @@ func (c *coder) record(r *record, base int64) {
 	c.peak(r)
 	c.binding(r, h.heard)
 	r.slot, r.heard, r.frontier, r.leftAt, r.layout = uint32(h.slot), h.heard, h.frontier, h.leftAt, h.layout()
-	r.tipErr, r.tipLast, r.steady = int32(tipErr), h.flags&flagTipLast != 0, h.flags&flagSteady != 0
+	r.tipErr, r.tipLast, r.steady, r.remark = int32(tipErr), h.flags&flagTipLast != 0, h.flags&flagSteady != 0, h.remark
 }
 
 // peak codes a field that records from before release 4.0.0 lack.

@@ -293,8 +293,7 @@ func (d *debtors) unlist(slot uint32) {
 }
 
 func (l *Lane) listOther(d *debtors, slot uint32, saved *ledger.Ledger) {
-	if !saved.Finished() {
-		stay := l.roster.Stay(slot)
+	if stay := l.roster.Stay(slot); !saved.Finished() && !stay.Unmeasured() {
 		d.listed[slot], d.others = len(d.others), append(d.others, debtor{saved.MayOweIn(stay), slot, stay.JoinedAt, stay.LeftAt, *saved})
 	}
 }

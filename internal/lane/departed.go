@@ -49,7 +49,7 @@ func (d *departed) restore(records []byte, sessions *roster.Roster, visit func(s
 		if uint64(h.slot) >= uint64(sessions.Len()) {
 			return false
 		}
-		sessions.Leave(slot, h.leftAt)
+		sessions.Amend(slot, h.leftAt, h.remark)
 		if h.flags&flagFinished == 0 {
 			d.unfinished = append(d.unfinished, numbered{slot, number})
 		}
@@ -87,7 +87,7 @@ func (l *Lane) unseatDeparted() {
 	for seat := range l.sessions {
 		s := &l.sessions[seat]
 		if l.hasDeparted(s, l.frontiers[seat]) {
-			r := record{session: *s, frontier: l.frontiers[seat], moved: l.moved[s.slot]}
+			r := record{session: *s, frontier: l.frontiers[seat], moved: l.moved[s.slot], remark: l.roster.Remark(l.numberOf(uint32(seat)))}
 			l.setMoved(s.slot, 0)
 			l.seats[s.slot] = d.add(&r, l.Lean())
 			if r.isSilent() {

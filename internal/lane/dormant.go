@@ -26,7 +26,7 @@ func (l *Lane) restoreSeated(state *State) (ok bool) {
 			return false
 		}
 		d.slots, waiting = append(d.slots, uint32(h.slot)), waiting || h.flags&flagWaiting != 0
-		l.roster.Leave(uint32(h.slot), h.leftAt)
+		l.roster.Amend(uint32(h.slot), h.leftAt, h.remark)
 		l.seats[h.slot], l.frontiers[seat], l.irregular[seat] = seat, h.frontier, h.flags&(flagSteady|flagFinished) == 0
 		return true
 	})

@@ -104,7 +104,7 @@ func (l *Lane) Ledger(slot uint32) *ledger.Ledger {
 // Open returns the reports saved since the last Seal, but for those that Waiting gives.
 func (l *Lane) Open() *Stretch { return l.open }
 
-// Register adds a session at now, or updates its left_at. It returns the slot and check that admit its reports.
+// Register adds a session at now, or updates its left_at and its remark. It returns the slot and check that admit its reports.
 func (l *Lane) Register(s report.Session, now int64) (slot, check uint32) {
 	if s.JoinedAt == 0 {
 		s.JoinedAt = max(now, l.watermark)
@@ -181,7 +181,7 @@ func (l *Lane) hold(seat uint32) {
 	s := &l.sessions[seat]
 	registered := l.roster.Stay(l.numberOf(seat))
 	s.leftAt = registered.LeftAt
-	s.steady = s.isSteady()
+	s.steady = s.isSteady() && !registered.Unmeasured()
 	l.setFrontier(seat, s.ledger.Frontier(registered))
 }
 

@@ -77,7 +77,7 @@ func (l *Lane) Recall(stored Stored) error {
 		return errState
 	}
 	for seat := range l.sessions {
-		whole.Leave(l.sessions[seat].slot, l.sessions[seat].leftAt)
+		whole.Amend(l.sessions[seat].slot, l.sessions[seat].leftAt, l.roster.Remark(uint32(seat)))
 	}
 	l.roster, l.marks = whole, nil
 	return nil

@@ -53,6 +53,7 @@ type Snapshot struct {
 	sessions  []session
 	frontiers []int64
 	moved     map[uint32]int64
+	remarks   []report.Remark // by seat, or nil if there are none
 	// Roster and Departed are what is new in the lists that are Stored.
 	Roster, Departed Tail
 }
@@ -70,6 +71,9 @@ func (l *Lane) Snapshot() *Snapshot {
 	}
 	for seat := range c.sessions {
 		s := &c.sessions[seat]
+		if l.roster.Remarked() {
+			c.remarks = append(c.remarks, l.roster.Remark(l.numberOf(uint32(seat))))
+		}
 		if s.ledger.Gaps() > 0 {
 			s.ledger = s.ledger.Clone()
 		}
@@ -96,6 +100,9 @@ func (c *Snapshot) State() *State {
 	out := coder{data: make([]byte, 0, usualBytes*len(c.sessions))}
 	for seat := range c.sessions {
 		r := record{session: c.sessions[seat], frontier: c.frontiers[seat], moved: c.moved[c.sessions[seat].slot]}
+		if c.remarks != nil {
+			r.remark = c.remarks[seat]
+		}
 		if r.form != nil {
 			r.layout = number(r.form.outline)
 		}

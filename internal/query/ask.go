@@ -31,6 +31,7 @@ func (d *Service) AskParsed(ctx context.Context, t *ticketparse.Ticket, tz strin
 	if err != nil {
 		return nil, q.withStatus(err)
 	}
+	opt.Complaint = cmp.Or(opt.Complaint, t.Complaint())
 	v, err := d.weigh(ctx, q, readings, opt)
 	if err != nil {
 		return v, apierr.About(q.withStatus(err), subjectOf(readings))

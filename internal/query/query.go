@@ -12,6 +12,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"example.com/freezeframe/internal/diagnosis/timeline"
+	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/apierr"
@@ -64,6 +65,8 @@ type Options struct {
 	Participant, Room string
 	// Culprit chooses among episodes that no span sets apart. The verdict is on the worst that blames this one, if any does.
 	Culprit string
+	// Complaint is what the verdict answers first. Free text is read for it, unless it is set.
+	Complaint verdict.Complaint `cbor:",omitempty"`
 	// At is when a free-text ticket was written, in Unix ms, or 0 for now.
 	At int64
 }

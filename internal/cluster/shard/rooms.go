@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 
+	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/report"
@@ -130,7 +131,13 @@ func Conflict(first, again *report.Session) *apierr.Error {
 	return nil
 }
 
+// remarksFrom is the cluster version from which a registration's left_reason and measured are kept. An earlier release ignores them.
+const remarksFrom = placement.VersionOfRelease5
+
 func (s *Shard) admit(h *held, session report.Session, now int64) command.Address {
+	if s.replaysBefore(remarksFrom) {
+		session.Remark = report.Remark{}
+	}
 	slots := h.lane.Len()
 	slot, check := h.lane.Register(session, now)
 	s.addPostings(s.people.Admitted(h.id, h.lane, &session, slot, int(slot) >= slots, now))

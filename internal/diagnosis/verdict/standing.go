@@ -31,6 +31,8 @@ type Reading struct {
 	Zone        string `json:"tz"`
 	// Culprit is set if the ticket asked for the worst of one culprit's episodes.
 	Culprit string `json:"culprit,omitzero"`
+	// Complaint is what the ticket says went wrong, if it does.
+	Complaint Complaint `json:"complaint,omitzero"`
 	// OtherTimes is set for free text.
 	OtherTimes *OtherTimes `json:"other_times,omitzero"`
 }

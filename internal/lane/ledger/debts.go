@@ -74,7 +74,7 @@ func (l *Ledger) Steady(slot uint32, s *report.Session) (Steady, bool) {
 	if l.Tip.Next == 0 {
 		end = s.JoinedAt
 	}
-	return Steady{due: end + l.step(), step: int32(l.step()), Slot: slot}, s.LeftAt == 0 && l.Total == 0 && l.Unbroken()
+	return Steady{due: end + l.step(), step: int32(l.step()), Slot: slot}, s.LeftAt == 0 && !s.Unmeasured() && l.Total == 0 && l.Unbroken()
 }
 
 // Forgive makes the session owe nothing.

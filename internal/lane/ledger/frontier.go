@@ -21,6 +21,9 @@ const (
 // Frontier is the corrected time up to which the session has delivered, or given up on, every report.
 // A last report may be of any length, so one that has left owes it until its others surely go all the way to left_at.
 func (l *Ledger) Frontier(s *report.Session) int64 {
+	if s.Unmeasured() {
+		return Settled
+	}
 	p := l.prefix(s)
 	if l.Total > 0 && p.next >= l.Total || s.LeftAt != 0 && p.next >= l.Tip.Next && s.LeftAt <= p.sure {
 		return Settled

@@ -218,7 +218,7 @@ func (l *Ledger) run(i int) *Run {
 func (l *Ledger) Owed(s *report.Session, span clock.Span, now int64) int {
 	var owed int64
 	next, end := int64(0), s.JoinedAt
-	if l.Finished() || l.Unbroken() && l.Tip.Next > 0 && l.Tip.End >= span.To {
+	if l.Finished() || s.Unmeasured() || l.Unbroken() && l.Tip.Next > 0 && l.Tip.End >= span.To {
 		return 0
 	}
 	for i := 0; i <= len(l.Earlier) && l.Tip.Next > 0; i++ {

@@ -26,6 +26,8 @@ type Roster struct {
 	records []byte
 	offsets []uint32 // by slot
 	stays   []stay
+	// remarks has, by slot, those of the few sessions that have one.
+	remarks map[uint32]report.Remark
 	index
 }
 
@@ -71,7 +73,7 @@ func Restore(records []byte, sessions int) (*Roster, error) {
 	return r, nil
 }
 
-// Records returns all of the roster but left_at. Add only appends to it.
+// Records returns all of the roster but left_at and the remarks. Add only appends to it.
 func (r *Roster) Records() []byte { return slices.Clip(r.records) }
 
 // Only returns a roster of the sessions in some slots, in that order.
@@ -80,19 +82,18 @@ func (r *Roster) Only(slots []uint32) *Roster {
 	only.records = make([]byte, 0, len(r.records)/max(1, r.Len())*(len(slots)+len(slots)/8+1))
 	for _, slot := range slots {
 		s := r.Session(slot)
-		only.Leave(only.append(&s), s.LeftAt)
+		only.Amend(only.append(&s), s.LeftAt, s.Remark)
 	}
 	return only
 }
 
-// Add returns the session's slot. A known session keeps its first registration, but for left_at,
-// which is never before joined_at.
+// Add returns the session's slot. A known session keeps its first registration, but for what Amend changes.
 func (r *Roster) Add(s report.Session) (slot uint32, added bool) {
 	slot, known := r.Slot(s.ID)
 	if !known {
 		slot = r.append(&s)
 	}
-	r.Leave(slot, s.LeftAt)
+	r.Amend(slot, s.LeftAt, s.Remark)
 	return slot, !known
 }
 
@@ -105,7 +106,7 @@ func (r *Roster) Edit(slots []uint32, change func(*report.Session)) *Roster {
 			change(&s)
 			slots = slots[1:]
 		}
-		edited.Leave(edited.append(&s), s.LeftAt)
+		edited.Amend(edited.append(&s), s.LeftAt, s.Remark)
 	}
 	return edited
 }
@@ -113,12 +114,25 @@ func (r *Roster) Edit(slots []uint32, change func(*report.Session)) *Roster {
 // Vacant reports whether a slot's session has expired. Nothing of it is left, not even its id.
 func (r *Roster) Vacant(slot uint32) bool { return r.stays[slot].joined == 0 && r.ID(slot) == "" }
 
-// Leave sets a session's left_at, unless at is 0.
-func (r *Roster) Leave(slot uint32, at int64) {
-	if at != 0 {
-		r.stays[slot].left = max(at, r.stays[slot].joined)
+// Amend sets a session's left_at, unless that is 0, and adds a remark. A left_at is never before joined_at.
+func (r *Roster) Amend(slot uint32, leftAt int64, remark report.Remark) {
+	if leftAt != 0 {
+		r.stays[slot].left = max(leftAt, r.stays[slot].joined)
 	}
+	if remark = r.remarks[slot].Then(remark); remark == (report.Remark{}) {
+		return
+	}
+	if r.remarks == nil {
+		r.remarks = map[uint32]report.Remark{}
+	}
+	r.remarks[slot] = remark
 }
+
+// Remark returns what the backend has said of the session in a slot.
+func (r *Roster) Remark(slot uint32) report.Remark { return r.remarks[slot] }
+
+// Remarked reports whether any session has a remark.
+func (r *Roster) Remarked() bool { return len(r.remarks) > 0 }
 
 func (r *Roster) append(s *report.Session) (slot uint32) {
 	var before int64
@@ -172,9 +186,9 @@ func (r *Roster) Participant(slot uint32) string {
 	return participant
 }
 
-// Stay returns the session in a slot with nothing but its times, which is several times quicker than Session.
+// Stay returns the session in a slot with nothing but its times and its remark, which is several times quicker than Session.
 func (r *Roster) Stay(slot uint32) *report.Session {
-	return &report.Session{JoinedAt: r.stays[slot].joined, LeftAt: r.stays[slot].left}
+	return &report.Session{JoinedAt: r.stays[slot].joined, LeftAt: r.stays[slot].left, Remark: r.remarks[slot]}
 }
 
 // Session returns the session in a slot.
@@ -184,7 +198,7 @@ func (r *Roster) Session(slot uint32) report.Session {
 	name, rest := cut(rest)
 	tags, rest := cutTags(rest)
 	role, _ := cut(rest)
-	return report.Session{ID: id, Participant: participant, Name: name, Role: report.Role(role), JoinedAt: r.stays[slot].joined, LeftAt: r.stays[slot].left, Tags: tags}
+	return report.Session{ID: id, Participant: participant, Name: name, Role: report.Role(role), JoinedAt: r.stays[slot].joined, LeftAt: r.stays[slot].left, Tags: tags, Remark: r.remarks[slot]}
 }
 
 // Tags returns the tags of the session in a slot. It copies nothing.

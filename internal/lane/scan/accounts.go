@@ -33,7 +33,7 @@ func (a *Answer) accounts(q *Question, lane Lane) error {
 			return err
 		}
 		session := lane.Roster().Session(slot)
-		session.LeftAt = 0 // it can change after a verdict is final, so the rules must not see it
+		session.LeftAt, session.Remark = 0, report.Remark{} // they can change after a verdict is final, so the rules must not see them
 		if len(reports) == 0 && stayAt(lane, slot).To < lane.Expired() {
 			session.Name = "" // the session itself is removed a little later
 		}

@@ -109,6 +109,9 @@ func (a *Answer) people(q *Question, lane Lane) error {
 			m.From = m.Stay().Cover(lane.Ledger(slot).Extent()).From
 		}
 		a.People = append(a.People, m)
+		if s := lane.Roster().Stay(slot); !q.Everyone && (s.Remark != report.Remark{} || lane.Ledger(slot).Tip.Next == 0) {
+			a.Registrations = append(a.Registrations, report.Session{ID: m.Session, JoinedAt: s.JoinedAt, LeftAt: s.LeftAt, Remark: s.Remark})
+		}
 	}
 	return nil
 }

@@ -52,7 +52,7 @@ func RestOf(lane Lane, late clock.Span) Rest {
 		stay := StayOf(r.Stay(slot), saved.Ending())
 		rest.Span = rest.Span.Cover(stay.Span).Cover(saved.Extent())
 		rest.Sessions++
-		if stay.Open {
+		if stay.Open && !r.Remark(slot).Unmeasured() {
 			rest.Unended = rest.Plus(Unended{1, rateMs / max(saved.Dur, report.DefaultDur)})
 		}
 	}

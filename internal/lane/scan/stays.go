@@ -37,8 +37,9 @@ func (k StayKey) Compare(other StayKey) int {
 type Stay struct {
 	Room   string
 	Member Member
-	LeftAt int64       // as the backend gave it
-	Tags   report.Tags `cbor:",omitempty"`
+	LeftAt int64         // as the backend gave it
+	Tags   report.Tags   `cbor:",omitempty"`
+	Remark report.Remark `cbor:",omitzero"`
 	// Further is set if the session is not in its room's home lane.
 	Further *FurtherLane `cbor:",omitempty"`
 }
@@ -56,7 +57,7 @@ func (s *Stay) Key() StayKey { return StayKey{s.Member.From, s.Room, s.Member.Se
 // Session returns the stay as it was registered.
 func (s *Stay) Session() report.Session {
 	m := &s.Member
-	return report.Session{ID: m.Session, Participant: m.Participant, Name: m.Name, Role: m.Role, JoinedAt: m.From, LeftAt: s.LeftAt, Tags: s.Tags}
+	return report.Session{ID: m.Session, Participant: m.Participant, Name: m.Name, Role: m.Role, JoinedAt: m.From, LeftAt: s.LeftAt, Tags: s.Tags, Remark: s.Remark}
 }
 
 // Stays is the first stays that answer a question.
@@ -75,7 +76,7 @@ func (q *StaysQuestion) Stay(room string, lane Lane, slot uint32) (Stay, bool) {
 	if int(slot) >= lane.Roster().Len() {
 		return Stay{}, false
 	}
-	s := Stay{Room: room, Member: memberAt(lane, slot), LeftAt: lane.Roster().Stay(slot).LeftAt, Tags: lane.Roster().Tags(slot)}
+	s := Stay{Room: room, Member: memberAt(lane, slot), LeftAt: lane.Roster().Stay(slot).LeftAt, Tags: lane.Roster().Tags(slot), Remark: lane.Roster().Remark(slot)}
 	end := s.Member.To
 	if s.Member.Open {
 		end += StayLookBack // its reports may be on their way, or it never sent any

@@ -157,6 +157,7 @@ func (s *session) register(as *report.Session, late bool) {
 	}
 	s.late = s.late && late
 	s.JoinedAt, s.LeftAt = cmp.Or(s.JoinedAt, as.JoinedAt), cmp.Or(as.LeftAt, s.LeftAt)
+	s.Remark = s.Then(as.Remark)
 }
 
 // End is when the latest report ends. It stands for "now" in a recording.

@@ -1,0 +1,126 @@
+package observation
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"example.com/freezeframe/internal/diagnosis/rules"
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
+)
+
+const stillComing = " Data on that time is still coming in, so we will look again in a few minutes."
+
+// answer words the verdict, so that what answers the complaint comes first. If nothing happened, it changes nothing.
+func (o *observer) answer() {
+	v, lead := o.verdict, o.answering()
+	judged := clock.Span{From: v.Start, To: v.End}
+	spot, blind := blindSpots[o.Complaint]
+	absent := !o.self.ever(o.Span, anyReport)
+	countEpisodes(v)
+	switch {
+	case lead != nil && lead.span().Overlaps(judged) && (lead.Kind == verdict.NeverConnected || lead.Kind == verdict.NotPlayed):
+		// The rules have judged that very thing, with its witnesses.
+	case lead != nil:
+		o.leadWith(lead)
+	case blind && !absent && (spot.whole || v.Side == verdict.None):
+		o.admit(spot)
+	case judged.Empty():
+		// With no episode to tell of, whatever else happened is likely to be what they mean.
+		if lead = o.first(func(f found) bool { return v.Side == verdict.None || f.Kind == verdict.NoReports }); lead != nil {
+			o.leadWith(lead)
+		}
+	}
+	if f := o.first(func(f found) bool { return f.Kind == verdict.Meanwhile }); f != nil {
+		v.Sentence = withoutStop(v.Sentence) + "; meanwhile, " + strings.ToLower(f.clause[:1]) + f.clause[1:] + "."
+	}
+}
+
+// answering returns the gravest observation that explains the complaint, or nil.
+func (o *observer) answering() *found {
+	return o.first(func(f found) bool { return slices.Contains(f.answers, o.Complaint) })
+}
+
+// leadWith puts an observation in the place of an all-clear, and before any other finding.
+func (o *observer) leadWith(f *found) {
+	v := o.verdict
+	final, provisional := capital(f.told)+". "+f.next, "So far it looks as if "+f.told+"."+stillComing
+	switch {
+	case f.Kind == verdict.NoReports && v.Start == 0:
+		v.Sentence = "Inconclusive: " + f.clause + "."
+	case v.Side == verdict.None:
+		v.Sentence = "No freeze, but " + f.clause + "."
+	default:
+		v.Sentence = f.clause + ". Apart from that: " + v.Sentence
+	}
+	switch {
+	case f.advice == "":
+	case v.Start == 0:
+		v.Advice, v.Reply, v.ProvisionalReply = f.advice, final, provisional
+	default:
+		o.counselFirst(f.advice, final)
+	}
+}
+
+// admit says that the complaint cannot be measured, in the place of an all-clear and before any other finding.
+func (o *observer) admit(spot blindSpot) {
+	v := o.verdict
+	v.Unmeasured = spot.what
+	advice, reply := "Give no all-clear. "+spot.advice, "We cannot measure "+spot.what+", so our records cannot rule out what you describe. "+spot.next
+	if v.Side != verdict.None {
+		v.Sentence = "The reports do not measure " + spot.what + ". Apart from that: " + v.Sentence
+		o.counselFirst(advice, reply)
+		return
+	}
+	v.Sentence = fmt.Sprintf("The reports do not measure %s, so they show only that %s had no freeze.", spot.what, o.self.name)
+	v.Advice, v.Reply, v.ProvisionalReply = advice, reply, reply+stillComing
+}
+
+// counselFirst puts some advice and a reply before those on the finding.
+func (o *observer) counselFirst(advice, reply string) {
+	v := o.verdict
+	v.Advice, v.Reply = advice+" Apart from that: "+v.Advice, reply+" Apart from that: "+v.Reply
+	if v.ProvisionalReply != "" {
+		v.ProvisionalReply = reply + " Apart from that: " + v.ProvisionalReply
+	}
+}
+
+// countEpisodes has a verdict on the worst of several say how many they were, and how long in all. Those that overlap are one.
+func countEpisodes(v *verdict.Verdict) {
+	if len(v.OtherEpisodes) == 0 || v.Start == 0 {
+		return
+	}
+	spans := []clock.Span{{From: v.Start, To: v.End}}
+	for _, e := range v.OtherEpisodes {
+		spans = append(spans, clock.Span{From: e.Start, To: e.End})
+	}
+	slices.SortFunc(spans, func(a, b clock.Span) int { return cmp.Compare(a.From, b.From) })
+	var count int
+	var totalMs, reached int64
+	for _, s := range spans {
+		if s.From >= reached {
+			count++
+		}
+		totalMs, reached = totalMs+max(0, s.To-max(s.From, reached)), max(reached, s.To)
+	}
+	if count == 1 {
+		return
+	}
+	atLeast := ""
+	if len(v.OtherEpisodes) >= rules.ListedEpisodes {
+		atLeast = "at least "
+	}
+	v.Sentence = fmt.Sprintf("%s; it was the worst of %s%d episodes, of %s in all.", withoutStop(v.Sentence), atLeast, count, seconds(totalMs))
+	v.Reply += fmt.Sprintf(" That was the worst of %s%d interruptions, which lasted %s in all.", atLeast, count, seconds(totalMs))
+}
+
+func withoutStop(sentence string) string { return strings.TrimSuffix(sentence, ".") }
+
+func capital(clause string) string {
+	if clause == "" {
+		return ""
+	}
+	return strings.ToUpper(clause[:1]) + clause[1:]
+}

@@ -1,0 +1,217 @@
+// Package observation finds what the reports show about a person beside episodes, and has a verdict answer the
+// complaint that was made. Customers write "it froze" when the host had left, or when nobody could hear them.
+//
+// It runs after the rules and changes no finding, so it may read what they must not: the time, and what the backend
+// said of a session later.
+//
+// Somebody to whom nothing happened has no observation. What is ordinary in a meeting, such as a mute of a minute, is
+// therefore observed only if the complaint points to it.
+//
+// Each observation starts from the person's own reports, which the rules have read already. The room is asked only to
+// confirm what those suggest, so the usual ticket takes no further round.
+package observation
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/account"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/report"
+)
+
+// All in ms.
+const (
+	// noticedMs is the shortest stretch that is observed if the complaint points to it, and lastingMs if it does not.
+	// An app takes a few seconds to connect, to publish and to subscribe.
+	noticedMs, lastingMs = 5000, 10_000
+	// overdueMs is how old a report must be for its absence to mean something. A healthy client gathers ten seconds of them.
+	overdueMs = 12_000
+)
+
+// Room is what may be asked beside the person's own reports. Each call may be a round over the network.
+type Room interface {
+	// Accounts returns the sessions of some participants, with the reports that a verdict on the span reads.
+	Accounts(participants []string) ([]account.Account, error)
+	// Audience returns how the streams that the person sent fared around the span.
+	Audience() ([]window.Series, error)
+	Grid(window.Grid) ([]window.Series, error)
+	// Reports counts the room's reports that end in a span.
+	Reports(ends clock.Span) (int, error)
+}
+
+// Ticket is whom and what a verdict is about.
+type Ticket struct {
+	Participant string
+	Span        clock.Span
+	Complaint   verdict.Complaint
+	// Now is when it is asked.
+	Now int64
+	// Accounts are the person's own.
+	Accounts []account.Account
+	// Registrations are those of their sessions that have a remark or have never reported, with left_at.
+	Registrations []report.Session
+}
+
+// Add gives a judged verdict its observations, and words it so that it answers the complaint first.
+func Add(v *verdict.Verdict, t *Ticket, room Room) error {
+	o := &observer{Ticket: t, room: room, verdict: v, self: personOf(t.Participant, t.Accounts, true)}
+	// The order is that in which they explain a complaint, the gravest first.
+	for _, look := range [...]func() error{
+		o.noReports, o.neverConnected, o.removed, o.rejoined, o.senderAbsent, o.notPlayed, o.ownDelay, o.ownSending, o.sendersSide, o.meanwhile,
+	} {
+		if err := look(); err != nil {
+			return err
+		}
+	}
+	for i := range o.found {
+		v.Observations = append(v.Observations, o.found[i].Observation)
+	}
+	o.answer()
+	return nil
+}
+
+// observer is the search for one ticket's observations.
+type observer struct {
+	*Ticket
+	room    Room
+	verdict *verdict.Verdict
+	self    person
+	found   []found
+}
+
+// found is an observation, with what to tell the agent and the customer of it.
+type found struct {
+	verdict.Observation
+	words
+	// answers lists the complaints that it explains.
+	answers []verdict.Complaint
+}
+
+func (f *found) span() clock.Span { return clock.Span{From: f.Start, To: f.End} }
+
+// note adds an observation. The result is valid until the next one.
+func (o *observer) note(kind verdict.ObservationKind, span clock.Span, w words, answers ...verdict.Complaint) *found {
+	o.found = append(o.found, found{verdict.Observation{Kind: kind, Start: span.From, End: span.To, Sentence: w.clause + "."}, w, answers})
+	return &o.found[len(o.found)-1]
+}
+
+func (o *observer) first(fits func(f found) bool) *found {
+	if i := slices.IndexFunc(o.found, fits); i >= 0 {
+		return &o.found[i]
+	}
+	return nil
+}
+
+// person is the one who complains, or a sender whom they took in.
+type person struct {
+	participant, name string
+	accounts          []account.Account
+	complains         bool
+}
+
+// personOf picks one participant's accounts. They go by the name of their latest session that has one.
+func personOf(participant string, accounts []account.Account, complains bool) person {
+	p, joined := person{participant: participant, complains: complains}, clock.Always.From
+	for _, a := range accounts {
+		if a.Session.Participant != participant {
+			continue
+		}
+		p.accounts = append(p.accounts, a)
+		if a.Session.Name != "" && a.Session.JoinedAt > joined {
+			p.name, joined = a.Session.Name, a.Session.JoinedAt
+		}
+	}
+	p.name = cmp.Or(p.name, participant)
+	return p
+}
+
+// test is a question to one report.
+type test func(*account.Placed) bool
+
+// longest returns the longest part of a span that one session's reports tell of without a break, and all pass a test in.
+func (p *person) longest(span clock.Span, passes test) (best clock.Span) {
+	for _, a := range p.accounts {
+		var run clock.Span
+		for i := range a.Reports {
+			r := &a.Reports[i]
+			if !r.Interval().Overlaps(span) || !passes(r) {
+				run = clock.Span{}
+				continue
+			}
+			if i > 0 && a.Reports[i-1].Seq+1 != r.Seq {
+				run = clock.Span{}
+			}
+			if run = run.Cover(r.Interval().Intersect(span)); run.Length() > best.Length() {
+				best = run
+			}
+		}
+	}
+	return best
+}
+
+// ever reports whether any report on a span passes a test.
+func (p *person) ever(span clock.Span, passes test) bool {
+	for _, a := range p.accounts {
+		for i := range a.Reports {
+			if r := &a.Reports[i]; r.Interval().Overlaps(span) && passes(r) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// latestBy returns the last of the person's reports that ends by a time and passes a test, or nil.
+func (p *person) latestBy(t int64, passes test) (latest *account.Placed) {
+	for _, a := range p.accounts {
+		for i := range a.Reports {
+			if r := &a.Reports[i]; r.At.End <= t && (latest == nil || r.At.End > latest.At.End) && passes(r) {
+				latest = r
+			}
+		}
+	}
+	return latest
+}
+
+func anyReport(*account.Placed) bool { return true }
+
+// extent is the time that a session's reports tell of.
+func extent(a *account.Account) clock.Span {
+	if len(a.Reports) == 0 {
+		return clock.Span{}
+	}
+	return a.Reports[0].Interval().Cover(a.Reports[len(a.Reports)-1].Interval())
+}
+
+func saidLast(a *account.Account) bool {
+	return len(a.Reports) > 0 && a.Reports[len(a.Reports)-1].Last.On()
+}
+
+// linked reports whether the session's connection was up, as far as its client says.
+func linked(r *account.Placed) bool { return r.Connection == 0 || r.Connection == report.Connected }
+
+// arrives reports whether a track brought anything. One that is not counted is taken to.
+func arrives(t *report.Received) bool { return !t.Packets.Known() || t.Packets.Int() > 0 }
+
+func receives(r *account.Placed) bool {
+	for i := range r.Received {
+		if arrives(&r.Received[i]) {
+			return true
+		}
+	}
+	return false
+}
+
+// sendersIn returns, in order, whose tracks a report was taking in.
+func sendersIn(r *account.Placed, but string) (senders []string) {
+	for i := range r.Received {
+		if t := &r.Received[i]; !t.Paused.On() && t.From != but {
+			senders = append(senders, t.From)
+		}
+	}
+	slices.Sort(senders)
+	return slices.Compact(senders)
+}

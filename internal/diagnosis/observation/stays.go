@@ -1,0 +1,127 @@
+package observation
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/account"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/name"
+	"example.com/freezeframe/report"
+)
+
+// All in ms.
+const (
+	// longestSilentStayMs is for how long a session that never reported, and has no left_at, is taken to be in the room.
+	longestSilentStayMs = 4 * 3_600_000
+	// handOverMs is by how much a stay may outlast the start of the one that replaces it.
+	handOverMs = 3000
+)
+
+// removals are the words by which a left_reason says that the stay was ended for the person.
+var removals = []string{"removed", "kicked", "kick", "banned", "ejected", "evicted", "moderator", "duplicate", "replaced"}
+
+// stayOf is the time for which the backend has a session in the room.
+func stayOf(s *report.Session) clock.Span {
+	return clock.Span{From: s.JoinedAt, To: cmp.Or(s.LeftAt, s.JoinedAt+longestSilentStayMs)}
+}
+
+// noReports observes a player that cannot report, or else a person none of whose sessions has.
+func (o *observer) noReports() error {
+	past := o.Span.Intersect(clock.Span{To: o.Now})
+	var silent, unmeasured clock.Span
+	justJoined := false
+	for i := range o.Registrations {
+		s := &o.Registrations[i]
+		stay := stayOf(s).Intersect(past)
+		switch {
+		case s.Unmeasured():
+			// It may have reported before it changed to such a player.
+			if last := o.self.latestBy(stay.To, anyReport); last != nil {
+				stay.From = max(stay.From, last.At.End)
+			}
+			unmeasured = unmeasured.Cover(stay)
+		case !stay.Empty() && o.Now-s.JoinedAt >= overdueMs:
+			silent, justJoined = silent.Cover(stay), justJoined || s.JoinedAt >= episode.Reads(o.Span).From
+		}
+	}
+	switch {
+	case unmeasured.Length() >= noticedMs:
+		o.note(verdict.NoReports, unmeasured, unmeasuredWords(o.self), verdict.Complaints...)
+		o.verdict.Unmeasured = "this person's player"
+	case silent.Length() >= noticedMs && !o.self.ever(clock.Always, anyReport):
+		o.note(verdict.NoReports, silent, noReportsWords(o.self, silent, justJoined), verdict.Complaints...)
+	}
+	return nil
+}
+
+func (o *observer) neverConnected() error {
+	for i := range o.self.accounts {
+		a := &o.self.accounts[i]
+		span := extent(a).Intersect(o.Span)
+		gaveUp := !span.Empty() && a.Reports[len(a.Reports)-1].Connection == report.Failed
+		if (span.Length() >= lastingMs || gaveUp) && episode.NeverConnected(a, clock.Always) && !o.self.ever(span, receives) {
+			o.blameAsJudged(o.note(verdict.NeverConnected, span, neverConnectedWords(o.self, span), verdict.Complaints...))
+			break
+		}
+	}
+	return nil
+}
+
+// blameAsJudged gives an observation the side that the rules found for the same time, since they have heard the witnesses.
+func (o *observer) blameAsJudged(f *found) {
+	if v := o.verdict; v.Culprit != "" && f.span().Overlaps(clock.Span{From: v.Start, To: v.End}) {
+		f.Side, f.Culprit = v.Side, v.Culprit
+	}
+}
+
+func (o *observer) removed() error {
+	for _, s := range o.Registrations {
+		if !slices.ContainsFunc(name.Parts(s.LeftReason), func(word string) bool { return slices.Contains(removals, word) }) {
+			continue
+		}
+		at := s.LeftAt
+		if i := slices.IndexFunc(o.Accounts, func(a account.Account) bool { return a.Session.ID == s.ID }); at == 0 && i >= 0 {
+			at = extent(&o.Accounts[i]).To
+		}
+		if o.Span.Contains(at) {
+			o.note(verdict.Removed, clock.Instant(at), removedWords(o.self, s.LeftReason), verdict.OfBeingDropped, verdict.OfFailedJoin)
+			break
+		}
+	}
+	return nil
+}
+
+// rejoined observes the times between one stay and the next. A second device beside the first is none.
+func (o *observer) rejoined() error {
+	if len(o.self.accounts) < 2 {
+		return nil
+	}
+	stays := slices.DeleteFunc(slices.Clone(o.self.accounts), func(a account.Account) bool { return len(a.Reports) == 0 })
+	slices.SortFunc(stays, func(a, b account.Account) int {
+		return cmp.Or(cmp.Compare(a.Session.JoinedAt, b.Session.JoinedAt), strings.Compare(a.Session.ID, b.Session.ID))
+	})
+	var all clock.Span
+	var times int
+	var awayMs int64
+	for i, lastToEnd := 1, 0; i < len(stays); i++ {
+		earlier, later := &stays[lastToEnd], &stays[i]
+		left, back := extent(earlier).To, later.Session.JoinedAt
+		// One that sent no last report may only be gathering, until the next has gone on for longer than that takes.
+		ended := saidLast(earlier) || extent(later).To-left > overdueMs
+		away := clock.Span{From: min(left, back-1), To: back}
+		if ended && left <= back+handOverMs && away.Overlaps(o.Span) {
+			all, times, awayMs = all.Cover(away), times+1, awayMs+away.Length()
+		}
+		if extent(later).To > left {
+			lastToEnd = i
+		}
+	}
+	if times > 0 {
+		o.note(verdict.Rejoined, all, rejoinedWords(o.self, times, awayMs), verdict.OfBeingDropped, verdict.OfFailedJoin)
+	}
+	return nil
+}

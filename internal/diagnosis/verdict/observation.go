@@ -1,0 +1,56 @@
+package verdict
+
+import "slices"
+
+// Observation is something that the reports show about a person, and that is no episode. It is not in the digest.
+type Observation struct {
+	Kind     ObservationKind `json:"kind"`
+	Start    int64           `json:"start"`
+	End      int64           `json:"end"`
+	Sentence string          `json:"sentence"`
+	// Side and Culprit are set only where the witnesses show them.
+	Side    Side   `json:"side,omitzero"`
+	Culprit string `json:"culprit,omitzero"`
+}
+
+// ObservationKind says what was observed.
+type ObservationKind string
+
+// The kinds of observation.
+const (
+	NeverConnected   ObservationKind = "never-connected"
+	NoReports        ObservationKind = "no-reports"
+	Rejoined         ObservationKind = "rejoined"
+	Removed          ObservationKind = "removed"
+	SenderAbsent     ObservationKind = "sender-absent"
+	Muted            ObservationKind = "muted"
+	NotSending       ObservationKind = "not-sending"
+	NotForwarded     ObservationKind = "not-forwarded"
+	SilentMicrophone ObservationKind = "silent-microphone"
+	NotPlayed        ObservationKind = "not-played"
+	Delay            ObservationKind = "delay"
+	Meanwhile        ObservationKind = "meanwhile"
+)
+
+// Complaint is what a customer says went wrong. It chooses what a verdict says first, and changes no finding.
+type Complaint string
+
+// The complaints.
+const (
+	OfFreeze       Complaint = "freeze"
+	OfNoSound      Complaint = "no-sound"
+	OfNotHeard     Complaint = "not-heard"
+	OfNotSeen      Complaint = "not-seen"
+	OfBlur         Complaint = "blur"
+	OfDelay        Complaint = "delay"
+	OfFailedJoin   Complaint = "failed-join"
+	OfBeingDropped Complaint = "dropped"
+	OfLipSync      Complaint = "lip-sync"
+	OfEcho         Complaint = "echo"
+)
+
+// Complaints lists them all.
+var Complaints = []Complaint{OfFreeze, OfNoSound, OfNotHeard, OfNotSeen, OfBlur, OfDelay, OfFailedJoin, OfBeingDropped, OfLipSync, OfEcho}
+
+// Known reports whether it is one of the Complaints.
+func (c Complaint) Known() bool { return slices.Contains(Complaints, c) }

@@ -1,0 +1,93 @@
+package query
+
+import (
+	"context"
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/diagnosis/observation"
+	"example.com/freezeframe/internal/diagnosis/rules"
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/account"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/internal/lib/apierr"
+)
+
+// overheard is a verdict's room. It keeps the answers to the rules that the observations need too, so that nothing is read twice.
+type overheard struct {
+	rules.Room
+	hearing *hearing
+	// own is the person's accounts, and audience how their streams fared. Each is nil until the rules ask for it.
+	own      []account.Account
+	audience *window.GridAnswer
+}
+
+func (r *overheard) Round(q rules.Question) (rules.Answer, error) {
+	answer, err := r.Room.Round(q)
+	if err != nil {
+		return answer, err
+	}
+	person := []string{r.hearing.participant}
+	if r.own == nil && slices.Equal(q.People, person) && q.Ends == rules.Reads(r.hearing.span) {
+		r.own = slices.Clone(answer.Accounts)
+	}
+	if q.Windows != nil && answer.Windows != nil && len(answer.Windows.Grids) == len(q.Windows.Grids) {
+		for i, grid := range q.Windows.Grids {
+			if slices.Equal(grid.From, person) && grid.Relay == "" && grid.Span == episode.AudienceGrid(r.hearing.span).Span {
+				r.audience = &answer.Windows.Grids[i]
+			}
+		}
+	}
+	return answer, nil
+}
+
+// observe adds the observations to a verdict that was judged in this room.
+func (d *Service) observe(ctx context.Context, room *overheard, v *verdict.Verdict, complaint verdict.Complaint) error {
+	h := room.hearing
+	v.Reading.Complaint = complaint
+	return observation.Add(v, &observation.Ticket{
+		Participant: h.participant, Span: h.span, Complaint: complaint, Now: d.now().UnixMilli(),
+		Accounts: room.own, Registrations: h.first.Registrations,
+	}, observedRoom{room, ctx})
+}
+
+// observedRoom is an observation.Room. What is too large to read gives no observation, and never fails the verdict.
+type observedRoom struct {
+	*overheard
+	ctx context.Context
+}
+
+func (r observedRoom) Accounts(participants []string) ([]account.Account, error) {
+	answer, err := r.Round(rules.Question{People: participants, Ends: rules.Reads(r.hearing.span), Dispensable: true})
+	return answer.Accounts, err
+}
+
+func (r observedRoom) Audience() ([]window.Series, error) {
+	if r.audience != nil {
+		return r.audience.Series(), nil
+	}
+	grid := episode.AudienceGrid(r.hearing.span)
+	grid.From = []string{r.hearing.participant}
+	return r.Grid(grid)
+}
+
+func (r observedRoom) Grid(grid window.Grid) ([]window.Series, error) {
+	answer, err := r.Round(rules.Question{Windows: &window.Query{Grids: []window.Grid{grid}}})
+	switch {
+	case apierr.Is(err, apierr.TooLarge):
+		return nil, nil
+	case err != nil || len(answer.Windows.Grids) == 0:
+		return nil, err
+	}
+	return answer.Windows.Grids[0].Series(), nil
+}
+
+func (r observedRoom) Reports(ends clock.Span) (int, error) {
+	answer, err := r.hearing.ask(r.ctx, &scan.Question{Coverage: &scan.CoverageQuestion{Ends: ends}})
+	if err != nil {
+		return 0, err
+	}
+	return answer.Coverage.Reports, nil
+}
