@@ -94,6 +94,9 @@ func ask(ctx context.Context, client *apiclient.Client, ticket apiclient.Ticket,
 		fmt.Fprintf(out, "Read as:  %s\n", printable(v.Reading.Text))
 		printOtherTimes(out, v.Reading.OtherTimes)
 	}
+	for _, o := range v.ObservationsBeside() {
+		fmt.Fprintf(out, "Also:     %s\n", printable(o.Sentence))
+	}
 	_, err = fmt.Fprintf(out, "Status:   %s (reports: %d of %d, witnesses: %d)\nAdvice:   %s\n",
 		v.Status, v.Coverage.Reports, v.Coverage.Expected, v.WitnessCount, printable(v.Advice))
 	return err

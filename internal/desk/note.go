@@ -29,6 +29,11 @@ func (a answer) reference(ticket string) string {
 		if v.Side == verdict.Inconclusive {
 			finding = append(finding, v.Start != 0, fmt.Sprint(v.Suspects))
 		}
+		for _, o := range v.Observations {
+			if o.Kind != verdict.Meanwhile {
+				finding = append(finding, o.Kind)
+			}
+		}
 		if v.Cohort != nil {
 			finding = append(finding, v.Cohort.Tag, v.Cohort.Value)
 		}
@@ -94,6 +99,9 @@ func (n *noteWriter) verdict(a answer) {
 	n.zone = cmp.Or(read.Zone, n.zone)
 	n.paragraph(v.Sentence, "")
 	n.paragraph("Read as:", read.Text)
+	for _, o := range v.ObservationsBeside() {
+		n.paragraph("Also:", o.Sentence)
+	}
 	n.choices("Their episodes at other times:", otherTimes(read))
 	if v.Advice != "" {
 		n.paragraph("Advice:", v.Advice)
@@ -104,7 +112,11 @@ func (n *noteWriter) verdict(a answer) {
 	if !a.final {
 		n.paragraph("", "Some reports are still awaited. Another note follows only if the final verdict differs.")
 	}
-	n.link("p", "Open the evidence in Freezeframe", exactly(read.Room, read.Participant, read.From, read.To))
+	evidence := exactly(read.Room, read.Participant, read.From, read.To)
+	if read.Complaint != "" {
+		evidence.Set("complaint", string(read.Complaint))
+	}
+	n.link("p", "Open the evidence in Freezeframe", evidence)
 }
 
 // otherTimes returns the person's other episodes as exact questions.

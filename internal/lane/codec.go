@@ -93,21 +93,24 @@ func (c *coder) head(h *recordHead, base int64) {
 	}
 }
 
-// leaving codes left_at and, if there is one, the remark. The flags have no bit to spare for that, so left_at is then inverted.
+// remarked stands in the place of a left_at, which is never negative, to say that a remark comes before it. The flags have no bit to spare.
+const remarked = -1
+
+// leaving codes left_at and, if there is one, the remark.
 func (c *coder) leaving(h *recordHead) {
-	left := h.leftAt
-	if h.remark != (report.Remark{}) && !c.reading {
-		left = ^left
+	first := h.leftAt
+	if h.remark != (report.Remark{}) {
+		first = remarked
 	}
-	c.number(&left, 0)
-	if left >= 0 {
-		h.leftAt, h.remark = left, report.Remark{}
+	if c.number(&first, 0); first != remarked {
+		h.leftAt, h.remark = first, report.Remark{}
 		return
 	}
 	reason, measured := []byte(h.remark.LeftReason), int64(h.remark.Measured)
 	c.bytes(&reason)
 	c.number(&measured, 0)
-	h.leftAt, h.remark = ^left, report.Remark{LeftReason: string(reason), Measured: report.Flag(measured)}
+	c.number(&h.leftAt, 0)
+	h.remark = report.Remark{LeftReason: string(reason), Measured: report.Flag(measured)}
 }
 
 // record codes a record whose times are near a base.

@@ -24,6 +24,8 @@ func scramble(v reflect.Value, dice *rand.Rand) {
 		v.SetUint(dice.Uint64())
 	case v.Kind() == reflect.Bool:
 		v.SetBool(dice.IntN(2) == 0)
+	case v.Kind() == reflect.String:
+		v.SetString("reason"[:dice.IntN(3)])
 	case v.Kind() == reflect.Pointer:
 	case v.Kind() == reflect.Struct:
 		for i := range v.NumField() {

@@ -133,7 +133,8 @@ func compare(t *testing.T, seed uint64, steady, shaky *twin, now int64) {
 // One twin is never sealed, so nobody departs from it. The other is sealed, made lean and restarted at random.
 func TestDepartureChangesNothingThatALaneShows(t *testing.T) {
 	departures := 0
-	for seed := range uint64(60) {
+	const remarksFrom = 60
+	for seed := range uint64(remarksFrom + 20) {
 		rng := rand.New(rand.NewPCG(seed, 2))
 		steady, shaky := &twin{Lane: lane.New(0, start)}, &twin{Lane: lane.New(0, start)}
 		for now := int64(start); now < start+100_000; now += 1000 {
@@ -157,6 +158,13 @@ func TestDepartureChangesNothingThatALaneShows(t *testing.T) {
 				if do := event(t, rng, steady.Lane, now); do(steady) != do(shaky) {
 					t.Fatalf("seed %d, second %d: the outcomes differ", seed, (now-start)/1000)
 				}
+			}
+			if seed >= remarksFrom && steady.Len() > 0 && rng.IntN(4) == 0 {
+				again := nthSession(rng.IntN(steady.Len()), 0)
+				again.Remark = report.Remark{LeftReason: "removed"[:rng.IntN(3)], Measured: report.Flag(rng.IntN(3))}
+				shaky.recallIf(t, shaky.MayHaveShed(again.ID))
+				steady.Register(again, now)
+				shaky.Register(again, now)
 			}
 			if rng.IntN(10) > 0 {
 				continue

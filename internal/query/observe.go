@@ -24,6 +24,11 @@ type overheard struct {
 	audience *window.GridAnswer
 }
 
+func (h *hearing) overhear(room rules.Room) rules.Room {
+	h.heard = overheard{Room: room, hearing: h}
+	return &h.heard
+}
+
 func (r *overheard) Round(q rules.Question) (rules.Answer, error) {
 	answer, err := r.Room.Round(q)
 	if err != nil {
@@ -43,14 +48,17 @@ func (r *overheard) Round(q rules.Question) (rules.Answer, error) {
 	return answer, nil
 }
 
-// observe adds the observations to a verdict that was judged in this room.
-func (d *Service) observe(ctx context.Context, room *overheard, v *verdict.Verdict, complaint verdict.Complaint) error {
-	h := room.hearing
+// observe adds the observations to the verdict of a hearing.
+func (d *Service) observe(ctx context.Context, h *hearing, v *verdict.Verdict, complaint verdict.Complaint) error {
 	v.Reading.Complaint = complaint
+	now := clock.Always.To
+	if !h.closed() {
+		now = d.now().UnixMilli()
+	}
 	return observation.Add(v, &observation.Ticket{
-		Participant: h.participant, Span: h.span, Complaint: complaint, Now: d.now().UnixMilli(),
-		Accounts: room.own, Registrations: h.first.Registrations,
-	}, observedRoom{room, ctx})
+		Participant: h.participant, Span: h.span, Complaint: complaint, Now: now,
+		Accounts: h.heard.own, Registrations: h.first.Registrations,
+	}, observedRoom{&h.heard, ctx})
 }
 
 // observedRoom is an observation.Room. What is too large to read gives no observation, and never fails the verdict.

@@ -160,7 +160,7 @@ func (d *Service) roomFor(ctx context.Context, h *hearing) rules.Room {
 	if h.first.Lanes > 1 {
 		asked = staging{room, func(senders []string) { d.noteStage(h.id, senders) }}
 	}
-	return rules.Heeding(asked, func() error {
+	return rules.Heeding(h.overhear(asked), func() error {
 		// Other rooms that are out of reach take all the time that there is, and are then the true reason.
 		if ctx.Err() != nil && h.others != nil && h.others.gap != nil {
 			return h.others.gap

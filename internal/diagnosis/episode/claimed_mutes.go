@@ -30,6 +30,9 @@ func sendsWhileMuted(a *account.Account) bool {
 	return live > Several
 }
 
+// BeliesItsMutes reports whether a session's own counts show that its word on mutes cannot be taken.
+func BeliesItsMutes(a account.Account) bool { return sendsWhileMuted(&a) }
+
 // unmuted returns a copy of a session's account in which whatever it sent counts as on.
 func unmuted(a account.Account) *account.Account {
 	a.Reports = slices.Clone(a.Reports)

@@ -16,22 +16,18 @@ const stillComing = " Data on that time is still coming in, so we will look agai
 // answer words the verdict, so that what answers the complaint comes first. If nothing happened, it changes nothing.
 func (o *observer) answer() {
 	v, lead := o.verdict, o.answering()
-	judged := clock.Span{From: v.Start, To: v.End}
 	spot, blind := blindSpots[o.Complaint]
 	absent := !o.self.ever(o.Span, anyReport)
 	countEpisodes(v)
 	switch {
-	case lead != nil && lead.span().Overlaps(judged) && (lead.Kind == verdict.NeverConnected || lead.Kind == verdict.NotPlayed):
-		// The rules have judged that very thing, with its witnesses.
 	case lead != nil:
 		o.leadWith(lead)
 	case blind && !absent && (spot.whole || v.Side == verdict.None):
 		o.admit(spot)
-	case judged.Empty():
+	case len(o.found) == 0:
+	case v.Side == verdict.None, v.Side == verdict.Inconclusive && o.found[0].isAll():
 		// With no episode to tell of, whatever else happened is likely to be what they mean.
-		if lead = o.first(func(f found) bool { return v.Side == verdict.None || f.Kind == verdict.NoReports }); lead != nil {
-			o.leadWith(lead)
-		}
+		o.leadWith(&o.found[0])
 	}
 	if f := o.first(func(f found) bool { return f.Kind == verdict.Meanwhile }); f != nil {
 		v.Sentence = withoutStop(v.Sentence) + "; meanwhile, " + strings.ToLower(f.clause[:1]) + f.clause[1:] + "."
@@ -46,10 +42,15 @@ func (o *observer) answering() *found {
 // leadWith puts an observation in the place of an all-clear, and before any other finding.
 func (o *observer) leadWith(f *found) {
 	v := o.verdict
+	if f.judged {
+		return
+	}
 	final, provisional := capital(f.told)+". "+f.next, "So far it looks as if "+f.told+"."+stillComing
 	switch {
 	case f.Kind == verdict.NoReports && v.Start == 0:
 		v.Sentence = "Inconclusive: " + f.clause + "."
+	case f.Kind == verdict.NeverConnected && v.Side == verdict.Inconclusive:
+		v.Sentence = f.clause + ". " + v.Sentence
 	case v.Side == verdict.None:
 		v.Sentence = "No freeze, but " + f.clause + "."
 	default:
@@ -57,7 +58,7 @@ func (o *observer) leadWith(f *found) {
 	}
 	switch {
 	case f.advice == "":
-	case v.Start == 0:
+	case v.Start == 0 || v.Side == verdict.Inconclusive && f.isAll():
 		v.Advice, v.Reply, v.ProvisionalReply = f.advice, final, provisional
 	default:
 		o.counselFirst(f.advice, final)

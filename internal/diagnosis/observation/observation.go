@@ -47,7 +47,7 @@ type Ticket struct {
 	Participant string
 	Span        clock.Span
 	Complaint   verdict.Complaint
-	// Now is when it is asked.
+	// Now is when it is asked. Once the span is closed, it is the end of time, so that a recording gives the same.
 	Now int64
 	// Accounts are the person's own.
 	Accounts []account.Account
@@ -60,7 +60,7 @@ func Add(v *verdict.Verdict, t *Ticket, room Room) error {
 	o := &observer{Ticket: t, room: room, verdict: v, self: personOf(t.Participant, t.Accounts, true)}
 	// The order is that in which they explain a complaint, the gravest first.
 	for _, look := range [...]func() error{
-		o.noReports, o.neverConnected, o.removed, o.rejoined, o.senderAbsent, o.notPlayed, o.ownDelay, o.ownSending, o.sendersSide, o.meanwhile,
+		o.unmeasured, o.noReports, o.neverConnected, o.removed, o.rejoined, o.senderAbsent, o.notPlayed, o.ownDelay, o.ownSending, o.sendersSide, o.meanwhile,
 	} {
 		if err := look(); err != nil {
 			return err
@@ -88,13 +88,20 @@ type found struct {
 	words
 	// answers lists the complaints that it explains.
 	answers []verdict.Complaint
+	// judged says that the verdict's finding is on this very thing, and so has the better words for it.
+	judged bool
 }
+
+// isAll reports whether it leaves nothing else to tell of its time, as the person got nothing that we know of.
+func (f *found) isAll() bool { return f.Kind == verdict.NoReports || f.Kind == verdict.NeverConnected }
 
 func (f *found) span() clock.Span { return clock.Span{From: f.Start, To: f.End} }
 
 // note adds an observation. The result is valid until the next one.
 func (o *observer) note(kind verdict.ObservationKind, span clock.Span, w words, answers ...verdict.Complaint) *found {
-	o.found = append(o.found, found{verdict.Observation{Kind: kind, Start: span.From, End: span.To, Sentence: w.clause + "."}, w, answers})
+	o.found = append(o.found, found{
+		Observation: verdict.Observation{Kind: kind, Start: span.From, End: span.To, Sentence: w.clause + "."}, words: w, answers: answers,
+	})
 	return &o.found[len(o.found)-1]
 }
 

@@ -36,10 +36,8 @@ func (o *observer) senderAbsent() error {
 		empty = empty.Intersect(senders[i].absenceAfter(before.At.End))
 	}
 	if empty.Length() >= noticedMs {
-		f := o.note(verdict.SenderAbsent, empty, absentWords(senders, empty), verdict.OfNoSound)
-		if len(senders) == 1 {
-			f.Side, f.Culprit = verdict.Sender, senders[0].participant
-		}
+		// It has no side, as the relay may have thrown them out.
+		o.note(verdict.SenderAbsent, empty, absentWords(senders, empty), verdict.OfNoSound)
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package observation
 import (
 	"slices"
 
+	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
@@ -72,8 +73,8 @@ func (o *observer) ownSending() error {
 	case !o.meantToSpeak():
 		return nil
 	case o.self.ever(clock.Always, microphone.on):
-	case o.self.ever(o.Span, microphone.listed) || o.self.ever(o.Span, hearsOthers):
-		// Where nobody has a microphone, the room may be one of pictures alone.
+	case o.self.ever(o.Span, microphone.listed) || o.self.ever(o.Span, hearsOthers) && !o.self.ever(o.Span, sharesScreen):
+		// Sending no sound is ordinary in a room of pictures alone, and for a device that joins to show slides.
 		o.switchedOff(o.self, microphone, lastingMs, verdict.OfNotHeard)
 	}
 	return o.notForwarded(microphone, verdict.OfNotHeard)
@@ -88,6 +89,8 @@ func (o *observer) meantToSpeak() bool {
 	return presents && !o.self.ever(o.Span, func(r *account.Placed) bool { return len(r.Received) > mostTracksOfAStage })
 }
 
+func sharesScreen(r *account.Placed) bool { return device{kind: report.Screen}.listed(r) }
+
 func hearsOthers(r *account.Placed) bool {
 	return slices.ContainsFunc(r.Received, func(t report.Received) bool { return t.Kind == report.Audio })
 }
@@ -99,6 +102,8 @@ func (o *observer) switchedOff(p person, d device, leastMs int64, answers verdic
 	unsent := p.longest(o.Span, func(r *account.Placed) bool { return linked(r) && !d.listed(r) })
 	var f *found
 	switch {
+	case muted.Length() >= leastMs && slices.ContainsFunc(p.accounts, episode.BeliesItsMutes):
+		return
 	case muted.Length() >= leastMs:
 		f = o.note(verdict.Muted, muted, mutedWords(p, d, muted, throughout), answers)
 	case unsent.Length() >= max(leastMs, lastingMs):

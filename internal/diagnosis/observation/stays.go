@@ -29,31 +29,44 @@ func stayOf(s *report.Session) clock.Span {
 	return clock.Span{From: s.JoinedAt, To: cmp.Or(s.LeftAt, s.JoinedAt+longestSilentStayMs)}
 }
 
-// noReports observes a player that cannot report, or else a person none of whose sessions has.
-func (o *observer) noReports() error {
-	past := o.Span.Intersect(clock.Span{To: o.Now})
-	var silent, unmeasured clock.Span
-	justJoined := false
+// unmeasured observes a stay on a player that cannot report.
+func (o *observer) unmeasured() error {
+	var span clock.Span
 	for i := range o.Registrations {
-		s := &o.Registrations[i]
-		stay := stayOf(s).Intersect(past)
-		switch {
-		case s.Unmeasured():
-			// It may have reported before it changed to such a player.
+		if s := &o.Registrations[i]; s.Unmeasured() {
+			stay := stayOf(s).Intersect(o.Span)
+			// They may have reported before they changed to such a player.
 			if last := o.self.latestBy(stay.To, anyReport); last != nil {
 				stay.From = max(stay.From, last.At.End)
 			}
-			unmeasured = unmeasured.Cover(stay)
-		case !stay.Empty() && o.Now-s.JoinedAt >= overdueMs:
-			silent, justJoined = silent.Cover(stay), justJoined || s.JoinedAt >= episode.Reads(o.Span).From
+			span = span.Cover(stay)
 		}
 	}
-	switch {
-	case unmeasured.Length() >= noticedMs:
-		o.note(verdict.NoReports, unmeasured, unmeasuredWords(o.self), verdict.Complaints...)
+	if span.Length() >= noticedMs {
+		o.note(verdict.NoReports, span, unmeasuredWords(o.self), verdict.Complaints...)
 		o.verdict.Unmeasured = "this person's player"
-	case silent.Length() >= noticedMs && !o.self.ever(clock.Always, anyReport):
-		o.note(verdict.NoReports, silent, noReportsWords(o.self, silent, justJoined), verdict.Complaints...)
+	}
+	return nil
+}
+
+// noReports observes a person who was registered, and of whom no report has come.
+func (o *observer) noReports() error {
+	if len(o.found) > 0 || o.self.ever(clock.Always, anyReport) {
+		return nil
+	}
+	var silent clock.Span
+	for i := range o.Registrations {
+		silent = silent.Cover(stayOf(&o.Registrations[i]).Intersect(o.Span))
+	}
+	// One who joined shortly before the span is likely to complain of that, wherever their left_at lies.
+	recently := clock.Span{From: episode.Reads(o.Span).From, To: o.Span.To - overdueMs}
+	i := slices.IndexFunc(o.Accounts, func(a account.Account) bool { return recently.Contains(a.Session.JoinedAt) })
+	silent.To = min(silent.To, o.Now)
+	switch {
+	case silent.Length() >= overdueMs:
+		o.note(verdict.NoReports, silent, noReportsWords(o.self, " for "+seconds(silent.Length())+" of this span", i >= 0), verdict.Complaints...)
+	case i >= 0:
+		o.note(verdict.NoReports, clock.Instant(o.Accounts[i].Session.JoinedAt), noReportsWords(o.self, "", true), verdict.Complaints...)
 	}
 	return nil
 }
@@ -63,7 +76,7 @@ func (o *observer) neverConnected() error {
 		a := &o.self.accounts[i]
 		span := extent(a).Intersect(o.Span)
 		gaveUp := !span.Empty() && a.Reports[len(a.Reports)-1].Connection == report.Failed
-		if (span.Length() >= lastingMs || gaveUp) && episode.NeverConnected(a, clock.Always) && !o.self.ever(span, receives) {
+		if (span.Length() >= lastingMs || gaveUp) && episode.NeverConnected(a, extent(a)) && !o.self.ever(span, receives) {
 			o.blameAsJudged(o.note(verdict.NeverConnected, span, neverConnectedWords(o.self, span), verdict.Complaints...))
 			break
 		}
@@ -74,7 +87,7 @@ func (o *observer) neverConnected() error {
 // blameAsJudged gives an observation the side that the rules found for the same time, since they have heard the witnesses.
 func (o *observer) blameAsJudged(f *found) {
 	if v := o.verdict; v.Culprit != "" && f.span().Overlaps(clock.Span{From: v.Start, To: v.End}) {
-		f.Side, f.Culprit = v.Side, v.Culprit
+		f.Side, f.Culprit, f.judged = v.Side, v.Culprit, true
 	}
 }
 

@@ -63,8 +63,8 @@ func unmeasuredWords(p person) words {
 }
 
 // noReportsWords has counsel only for a stay that began near the span. An older one may have ended long before, with no left_at yet.
-func noReportsWords(p person, span clock.Span, justJoined bool) words {
-	w := words{clause: fmt.Sprintf("%s was registered for %s of this span, and their app sent no report", p.name, seconds(span.Length()))}
+func noReportsWords(p person, howLong string, justJoined bool) words {
+	w := words{clause: fmt.Sprintf("%s was registered%s, and no report has come from their app", p.name, howLong)}
 	if justJoined {
 		w.advice = "Ask whether the page or the app loaded at all. A blocker, an old browser or a firewall can stop it."
 		w.told = "you were let in, but your app never contacted us, so it may not have loaded"

@@ -1,6 +1,9 @@
 package verdict
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // Observation is something that the reports show about a person, and that is no episode. It is not in the digest.
 type Observation struct {
@@ -11,6 +14,14 @@ type Observation struct {
 	// Side and Culprit are set only where the witnesses show them.
 	Side    Side   `json:"side,omitzero"`
 	Culprit string `json:"culprit,omitzero"`
+}
+
+// ObservationsBeside returns those that the verdict's sentence does not tell of.
+func (v *Verdict) ObservationsBeside() []Observation {
+	told := strings.ToLower(v.Sentence)
+	return slices.DeleteFunc(slices.Clone(v.Observations), func(o Observation) bool {
+		return strings.Contains(told, strings.ToLower(strings.TrimSuffix(o.Sentence, ".")))
+	})
 }
 
 // ObservationKind says what was observed.

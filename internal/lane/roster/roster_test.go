@@ -101,7 +101,7 @@ func restored(t *testing.T, r *Roster) *Roster {
 		t.Fatal(err)
 	}
 	for slot := range uint32(r.Len()) {
-		again.Leave(slot, r.Stay(slot).LeftAt)
+		again.Amend(slot, r.Stay(slot).LeftAt, r.Remark(slot))
 	}
 	return again
 }

@@ -124,7 +124,7 @@ paths:
       operationId: register
       summary: Register sessions and get their tokens
       description: |
-        This is safe to repeat. A repeat renews the tokens, may leave `joined_at` out, and may add `left_at`.
+        This is safe to repeat. A repeat renews the tokens, may leave `joined_at` out, and may add `left_at`, `left_reason` or `measured`.
         One with another `joined_at` or `participant` gets 409, since that stay's reports would be taken for duplicates.
         The other sessions of a refused request may or may not be registered, so send them again.
 
@@ -261,6 +261,7 @@ paths:
         - {$ref: "#/components/parameters/from"}
         - {$ref: "#/components/parameters/to"}
         - {$ref: "#/components/parameters/culprit"}
+        - {$ref: "#/components/parameters/complaint"}
         - {$ref: "#/components/parameters/witnesses"}
       responses:
         "200": {$ref: "#/components/responses/Verdict"}
@@ -278,6 +279,7 @@ paths:
         - {$ref: "#/components/parameters/from"}
         - {$ref: "#/components/parameters/to"}
         - {$ref: "#/components/parameters/culprit"}
+        - {$ref: "#/components/parameters/complaint"}
       responses:
         "200":
           description: The columns session, participant, affected, compared, role, relay and status. An id that a spreadsheet would run gets a leading apostrophe.
@@ -298,6 +300,7 @@ paths:
         - {$ref: "#/components/parameters/from"}
         - {$ref: "#/components/parameters/to"}
         - {$ref: "#/components/parameters/culprit"}
+        - {$ref: "#/components/parameters/complaint"}
       responses:
         "200": {$ref: "#/components/responses/Issued"}
         default: {$ref: "#/components/responses/Error"}
@@ -325,6 +328,7 @@ paths:
         - {$ref: "#/components/parameters/from"}
         - {$ref: "#/components/parameters/to"}
         - {$ref: "#/components/parameters/culprit"}
+        - {$ref: "#/components/parameters/complaint"}
         - {name: life, in: query, description: "How long the link lasts, in ms. It is at most the retention, and its end is rounded down to a minute.", schema: {type: integer, format: int64, default: 604800000, minimum: 60000, maximum: 2592000000}}
       responses:
         "200":
@@ -1034,6 +1038,7 @@ components:
     optionalTo: {name: to, in: query, description: Not included in the span., schema: {$ref: "#/components/schemas/Time"}}
     step: {name: step, in: query, description: "Whole seconds in milliseconds, for up to 3,600 steps. The default is 1 s for up to 15 minutes, and then 2, 5, 10 or 30 s.", schema: {type: integer}}
     witnesses: {name: witnesses, in: query, description: List every witness and not just the first 100., schema: {type: string, enum: [all]}}
+    complaint: {name: complaint, in: query, description: "What the sentence, the advice and the reply answer first. It changes no finding.", schema: {$ref: "#/components/schemas/Complaint"}}
     culprit: {name: culprit, in: query, description: "For episodes that overlap: judge the worst of those that blame this participant or relay. If none does, it changes nothing.", schema: {$ref: "#/components/schemas/Id"}}
 
   responses:
@@ -1123,6 +1128,7 @@ components:
       required: [from, to]
       properties: {from: {$ref: "#/components/schemas/Time"}, to: {$ref: "#/components/schemas/Time"}}
     Kind: {type: string, enum: [audio, video, screen]}
+    Complaint: {type: string, description: What a customer says went wrong., enum: [freeze, no-sound, not-heard, not-seen, blur, delay, failed-join, dropped, lip-sync, echo]}
     Role: {type: string, enum: [host, speaker, viewer]}
     Candidates:
       type: array
@@ -1147,6 +1153,8 @@ components:
         role: {$ref: "#/components/schemas/Role"}
         joined_at: {type: integer, format: int64, description: "On the backend's clock, and perhaps in the past. The session owes reports from then on. The default is now, which gets 503 at a process whose clock is in doubt."}
         left_at: {type: integer, format: int64, description: "Given in a later registration. It tells the watermark and the coverage that nothing is owed after this time."}
+        left_reason: {type: string, maxLength: 128, description: "The platform's word for why the stay ended, with nothing personal in it. The latest stands. One such as `removed` or `kicked` gives the observation `removed`."}
+        measured: {type: boolean, description: "False if the player cannot report, as on HLS. The session then owes no reports, and stays unmeasured. True is the default, and is not kept."}
         tags:
           description: What the session has in common with others, such as `network`, `app` and `country`. Keys and values have up to 128 bytes. The first registration's stand. An empty or null value leaves its tag out.
           type: object
@@ -1385,6 +1393,20 @@ components:
                 compared: {type: integer}
                 rooms: {type: integer}
                 status: {type: string, enum: [provisional, final, revised]}
+            observations:
+              description: What the reports show about the person beside episodes, the gravest first. They are not in the digest. `side` and `culprit` are set where the reports show them.
+              type: array
+              items:
+                type: object
+                required: [kind, start, end, sentence]
+                properties:
+                  kind: {type: string, enum: [never-connected, no-reports, rejoined, removed, sender-absent, muted, not-sending, not-forwarded, silent-microphone, not-played, delay, meanwhile]}
+                  start: {$ref: "#/components/schemas/Time"}
+                  end: {$ref: "#/components/schemas/Time"}
+                  sentence: {type: string}
+                  side: {type: string, enum: [sender, relay, viewer]}
+                  culprit: {type: string}
+            unmeasured: {type: string, description: "What the complaint is about and the reports do not measure, in words. With it, the side `none` is no all-clear."}
             earlier:
               description: On a revised verdict, the final one that was given before, if it had another digest. After a name in the room is erased, its sentence is a stock one.
               allOf:
@@ -1402,6 +1424,7 @@ components:
                     name: {type: string}
                     tz: {type: string}
                     culprit: {type: string}
+                    complaint: {$ref: "#/components/schemas/Complaint"}
                     other_times:
                       description: For free text, what the person lost as a viewer in the same room at other times, so that a misread time shows. It is outside the digest.
                       type: object

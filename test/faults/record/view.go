@@ -35,6 +35,7 @@ func ReadView(text []byte) (View, error) {
 		delete(person, "watermark")
 	}
 	forgetIncidents(fields)
+	forgetSilence(fields)
 	forgetMissing([]any{fields["everyone"], fields["relays"], fields["tracks"]})
 	v := View{Reports: census.Reports, Fields: map[string]uint32{}}
 	v.Episodes, _ = fields["episodes"].([]any)
@@ -46,6 +47,18 @@ func ReadView(text []byte) (View, error) {
 		v.Fields[name] = hash
 	}
 	return v, nil
+}
+
+// forgetSilence takes out the observations on reports that have not come, which depend on when one asks and on left_at.
+func forgetSilence(fields map[string]any) {
+	observations, _ := fields["observations"].([]any)
+	observations = slices.DeleteFunc(observations, func(o any) bool {
+		observation, _ := o.(map[string]any)
+		return observation["kind"] == "meanwhile" || observation["kind"] == "no-reports"
+	})
+	if delete(fields, "observations"); len(observations) > 0 {
+		fields["observations"] = observations
+	}
 }
 
 // forgetMissing takes out of a timeline's rows their shares of "expected", which depends on when one asks.

@@ -12,6 +12,8 @@ export interface Question extends Span {
   participant: string;
   /** Chooses among episodes that no span sets apart. */
   culprit?: string | undefined;
+  /** What the verdict answers first. */
+  complaint?: string | undefined;
 }
 
 /** Ticket is the text, and when it was written. Without `at`, that is when it is first asked. */
@@ -47,7 +49,7 @@ export const parseTime = (text = "") => (/^[1-9]\d{0,13}$/.test(text) ? Number(t
 
 export function parseRoute(fragment: string): Route {
   const fields = Object.fromEntries(new URLSearchParams(fragment.slice(1)));
-  const { q, tz = "UTC", room, relay, participant, culprit, id, moved, early, box, summary, incident } = fields;
+  const { q, tz = "UTC", room, relay, participant, culprit, complaint, id, moved, early, box, summary, incident } = fields;
   const [from = NaN, to = NaN, at] = [fields.from, fields.to, fields.at].map(parseTime);
   const ticket = { ...(q && { q }), ...(at && { at }) };
   const zones = { ...(box && { box }), tz };
@@ -63,6 +65,7 @@ export function parseRoute(fragment: string): Route {
       from,
       to,
       ...(culprit && { culprit }),
+      ...(complaint && { complaint }),
       ...(moved && { moved }),
       ...(early && { early }),
     };
@@ -86,8 +89,8 @@ export function href(route: Route): string {
   return "#" + query({ ...route, page: undefined });
 }
 
-export function questionOf({ reading: { room, participant, from, to, culprit } }: Verdict): Question {
-  return { room, participant, from, to, culprit };
+export function questionOf({ reading: { room, participant, from, to, culprit, complaint } }: Verdict): Question {
+  return { room, participant, from, to, culprit, complaint };
 }
 
 /** Links makes the addresses of the pages that one page leads to, in its zones and with its ticket. */

@@ -71,7 +71,15 @@ export function blamesInBrief(blames: Blame[], senders: Someone[]): string {
 export const faultOf = ({ tag = "", value = "" }: { tag?: string; value?: string }) =>
   `fault of ${plain(tag)} ${plain(value)}`;
 
-export function blameInWords({ side, cause, culprit, cohort }: Blame & Pick<Verdict, "cohort">): string {
+type Observed = Pick<Verdict, "observations" | "unmeasured">;
+
+/** A verdict with no episode gives no all-clear if something else happened, or if the complaint is not measured. */
+export const withholdsAllClear = ({ side, observations, unmeasured }: Blame & Observed) =>
+  side === "none" && Boolean(observations?.length ?? unmeasured);
+
+export function blameInWords(verdict: Blame & Pick<Verdict, "cohort"> & Observed): string {
+  const { side, cause, culprit, cohort, unmeasured } = verdict;
+  if (withholdsAllClear(verdict)) return unmeasured ? "Not measured" : "No freeze, but something else";
   if (cohort) {
     const shared = faultOf(cohort);
     return side === "inconclusive" ? `Cannot tell, during a ${shared}` : `A ${shared}, on the ${side}'s side`;

@@ -145,3 +145,11 @@ test("a question back says that reports are awaited, and gives way to the verdic
   await agent.page.unrouteAll();
   await shows(agent.region("Verdict"), "Pavel Marek's downlink");
 });
+
+test("a complaint that is not measured gets no all-clear, also after a reload", async (t) => {
+  await play({ id: "echoes", people: [host, ...crowd(4)] });
+  const agent = await signedIn(t, page(`room=echoes&participant=u-1&from=${at(10)}&to=${at(50)}&complaint=echo`));
+  await shows(agent.region("Verdict"), "Not measured", "do not measure echo", "We cannot measure echo");
+  await agent.page.reload();
+  await shows(agent.region("Verdict"), "Not measured");
+});

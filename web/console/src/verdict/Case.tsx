@@ -34,8 +34,8 @@ export function Pending() {
 }
 
 export function LiveCase({ route, seed, go }: { route: Route & { page: "verdict" }; seed?: Verdict; go: Go }) {
-  const { room, participant, from, to, culprit, tz, q, at, box, moved, early } = route;
-  const question = { participant, from, to, culprit };
+  const { room, participant, from, to, culprit, complaint, tz, q, at, box, moved, early } = route;
+  const question = { participant, from, to, culprit, complaint };
   const load = useLoad<Verdict>(roomURL(room, "verdict", question), {
     seed,
     refreshMs: (verdict) => (verdict.status === "provisional" ? provisionalRefreshMs : undefined),

@@ -9,7 +9,7 @@ import { Name } from "../parts/Name";
 import { Standing } from "../parts/Standing";
 import type { Links } from "../route";
 import { judgedSpan, spanOf } from "./gist";
-import { blameInWords, count, duration, number, percent, plain, relayName } from "../words";
+import { blameInWords, count, duration, number, percent, plain, relayName, withholdsAllClear } from "../words";
 
 interface Props {
   verdict: Verdict;
@@ -29,7 +29,7 @@ export function Finding({
   const { reading, start, end, status } = verdict;
   const reply = useRef<HTMLQuoteElement>(null);
   return (
-    <section class={`card finding ${status}`} aria-label="Verdict">
+    <section class={`card finding ${status}${withholdsAllClear(verdict) ? " observed" : ""}`} aria-label="Verdict">
       <div aria-live="polite">
         <p class="row standing">
           <Standing status={status} />
@@ -53,6 +53,7 @@ export function Finding({
           . {plain(e.sentence)}
         </p>
       ))}
+      <Observations verdict={verdict} clock={clock} />
       <SharedBy verdict={verdict} />
       {verdict.incident && <PartOf id={verdict.incident} links={links} />}
       <dl class="reading">
@@ -97,6 +98,19 @@ function Fact({ name, children }: { name: string; children: ComponentChildren })
       <dt>{name}</dt>
       <dd>{children}</dd>
     </div>
+  );
+}
+
+function Observations({ verdict: { observations }, clock }: Omit<Props, "live">) {
+  if (!observations) return null;
+  return (
+    <ul class="notice observations" aria-label="Observations">
+      {observations.map(({ kind, start, sentence }) => (
+        <li key={`${kind} ${sentence}`}>
+          <span class="quiet">From {clock.second(start)}:</span> {plain(sentence)}
+        </li>
+      ))}
+    </ul>
   );
 }
 
