@@ -93,10 +93,7 @@ func countEpisodes(v *verdict.Verdict) {
 	if len(v.OtherEpisodes) == 0 || v.Start == 0 {
 		return
 	}
-	spans := []clock.Span{{From: v.Start, To: v.End}}
-	for _, e := range v.OtherEpisodes {
-		spans = append(spans, clock.Span{From: e.Start, To: e.End})
-	}
+	spans := episodesOf(v)
 	slices.SortFunc(spans, func(a, b clock.Span) int { return cmp.Compare(a.From, b.From) })
 	var count int
 	var totalMs, reached int64
@@ -115,6 +112,15 @@ func countEpisodes(v *verdict.Verdict) {
 	}
 	v.Sentence = fmt.Sprintf("%s; it was the worst of %s%d episodes, of %s in all.", withoutStop(v.Sentence), atLeast, count, seconds(totalMs))
 	v.Reply += fmt.Sprintf(" That was the worst of %s%d interruptions, which lasted %s in all.", atLeast, count, seconds(totalMs))
+}
+
+// episodesOf returns the times of the episode that was judged, which is empty if there is none, and of the others.
+func episodesOf(v *verdict.Verdict) []clock.Span {
+	spans := []clock.Span{{From: v.Start, To: v.End}}
+	for _, e := range v.OtherEpisodes {
+		spans = append(spans, clock.Span{From: e.Start, To: e.End})
+	}
+	return spans
 }
 
 func withoutStop(sentence string) string { return strings.TrimSuffix(sentence, ".") }

@@ -21,7 +21,10 @@ const (
 // senderAbsent observes a time in which the person got nothing, because all whom they had been taking in had left.
 func (o *observer) senderAbsent() error {
 	empty := o.self.longest(o.Span, func(r *account.Placed) bool { return linked(r) && !receives(r) })
-	if empty.Length() < noticedMs || o.self.ever(empty.Widen(-handOverMs/2, -handOverMs/2), receives) {
+	if empty.Length() < noticedMs || o.isEpisode(empty) {
+		return nil
+	}
+	if onAnotherDevice := o.self.ever(empty.Widen(-handOverMs/2, -handOverMs/2), receives); onAnotherDevice {
 		return nil
 	}
 	before := o.self.latestBy(empty.From+handOverMs, receives)
@@ -40,6 +43,11 @@ func (o *observer) senderAbsent() error {
 		o.note(verdict.SenderAbsent, empty, absentWords(senders, empty), verdict.OfNoSound)
 	}
 	return nil
+}
+
+// isEpisode reports whether most of a span is one. The rules have then read the senders, and found that there was something to receive.
+func (o *observer) isEpisode(span clock.Span) bool {
+	return slices.ContainsFunc(episodesOf(o.verdict), func(e clock.Span) bool { return 2*e.Intersect(span).Length() > span.Length() })
 }
 
 // absenceAfter returns the time from the end of the person's stay at a moment until their next.

@@ -49,7 +49,21 @@ export const parseTime = (text = "") => (/^[1-9]\d{0,13}$/.test(text) ? Number(t
 
 export function parseRoute(fragment: string): Route {
   const fields = Object.fromEntries(new URLSearchParams(fragment.slice(1)));
-  const { q, tz = "UTC", room, relay, participant, culprit, complaint, id, moved, early, box, summary, incident } = fields;
+  const {
+    q,
+    tz = "UTC",
+    room,
+    relay,
+    participant,
+    culprit,
+    complaint,
+    id,
+    moved,
+    early,
+    box,
+    summary,
+    incident,
+  } = fields;
   const [from = NaN, to = NaN, at] = [fields.from, fields.to, fields.at].map(parseTime);
   const ticket = { ...(q && { q }), ...(at && { at }) };
   const zones = { ...(box && { box }), tz };

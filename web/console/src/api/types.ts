@@ -105,7 +105,8 @@ export interface Verdict extends Blame {
   observations?: { kind: string; start: number; end: number; sentence: string }[];
   unmeasured?: string;
   earlier?: Blame & { sentence: string; issued_at: number };
-  reading: Someone & Span & { room: string; tz: string; culprit?: string; complaint?: string; other_times?: OtherTimes };
+  reading: Someone &
+    Span & { room: string; tz: string; culprit?: string; complaint?: string; other_times?: OtherTimes };
   witness_count: number;
   witnesses: Witness[];
   rules_version: number;
