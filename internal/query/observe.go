@@ -55,10 +55,14 @@ func (d *Service) observe(ctx context.Context, h *hearing, v *verdict.Verdict, c
 	if !h.closed() {
 		now = d.now().UnixMilli()
 	}
-	return observation.Add(v, &observation.Ticket{
+	err := observation.Add(v, &observation.Ticket{
 		Participant: h.participant, Span: h.span, Complaint: complaint, Now: now,
 		Accounts: h.heard.own, Registrations: h.first.Registrations,
 	}, observedRoom{&h.heard, ctx})
+	if !h.closed() {
+		return nil // a verdict that says it can change is better without an observation than refused
+	}
+	return err
 }
 
 // observedRoom is an observation.Room. What is too large to read gives no observation, and never fails the verdict.

@@ -8,6 +8,7 @@ import (
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/storage/recording"
 	"example.com/freezeframe/report"
@@ -162,5 +163,24 @@ func TestFreeTextIsReadForItsComplaint(t *testing.T) {
 	}
 	if v.Reading.Complaint != verdict.OfEcho || v.Unmeasured != "echo" {
 		t.Errorf("got %+v and %q", v.Reading, v.Sentence)
+	}
+}
+
+func TestOnlyAProvisionalVerdictMayLackAnObservation(t *testing.T) {
+	rooms := talk{edit: edited("Anna", 30, 100, nil)}.rooms(t)
+	for _, open := range []bool{true, false} {
+		failing := tampered{rooms, func(q *scan.Question, a *scan.Answer) error {
+			if open {
+				a.Watermark = at(30)
+			}
+			if q.Windows != nil {
+				return apierr.New(apierr.Unavailable, "out of reach")
+			}
+			return nil
+		}}
+		v, err := query.New(failing, rooms.End).Verdict(t.Context(), "1", "u-Anna", clock.Span{From: at(10), To: at(80)}, query.Options{})
+		if answered := err == nil && v.Status == verdict.Provisional; answered != open || !open && !apierr.Is(err, apierr.Unavailable) {
+			t.Errorf("open %v: got %+v and %v", open, v, err)
+		}
 	}
 }

@@ -56,21 +56,20 @@ type Ticket struct {
 }
 
 // Add gives a judged verdict its observations, and words it so that it answers the complaint first.
-func Add(v *verdict.Verdict, t *Ticket, room Room) error {
+// If the room fails to answer, it does so with what it could find, and returns the first error.
+func Add(v *verdict.Verdict, t *Ticket, room Room) (err error) {
 	o := &observer{Ticket: t, room: room, verdict: v, self: personOf(t.Participant, t.Accounts, true)}
 	// The order is that in which they explain a complaint, the gravest first.
 	for _, look := range [...]func() error{
 		o.unmeasured, o.noReports, o.neverConnected, o.removed, o.rejoined, o.senderAbsent, o.notPlayed, o.ownDelay, o.ownSending, o.sendersSide, o.meanwhile,
 	} {
-		if err := look(); err != nil {
-			return err
-		}
+		err = cmp.Or(err, look())
 	}
 	for i := range o.found {
 		v.Observations = append(v.Observations, o.found[i].Observation)
 	}
 	o.answer()
-	return nil
+	return err
 }
 
 // observer is the search for one ticket's observations.
