@@ -27,6 +27,12 @@ type Interruptible interface {
 	Interrupt()
 }
 
+// Batcher is a Machine that gains by knowing that more commands are at hand.
+type Batcher interface {
+	// Batch is called with true before some commands that are applied in a row, and with false after them.
+	Batch(inBatch bool)
+}
+
 // Ailing is a Machine that goes on applying while it cannot write to its disk. It has to refuse work before long, so it should not lead.
 type Ailing interface {
 	// Ails reports whether that is so now. It is called often, beside Apply.

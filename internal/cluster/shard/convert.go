@@ -178,7 +178,7 @@ func (s *Shard) noteOldTick(t watermark.Tick) {
 	}
 	s.counters.Timekeeper.LagAsBefore(t)
 	for _, h := range s.touched {
-		h.mu.lockInApply()
+		s.lockInApply(h)
 		h.lane.ForgiveDoubtfulDebts()
 		h.mu.Unlock()
 	}

@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // A copy whose Apply has panicked is closed and opened again from its log. Closing waits for readers, who may be
@@ -14,12 +15,8 @@ type laneLock struct {
 	applying bool
 	// changes counts the times that it has been held for writing.
 	changes uint64
-}
-
-// lockInApply is Lock for Apply, where the unlocking is not deferred.
-func (l *laneLock) lockInApply() {
-	l.Lock()
-	l.applying = true
+	// applyFirst is set while questions give way to Apply. See precedence.
+	applyFirst atomic.Pointer[chan struct{}]
 }
 
 func (l *laneLock) Unlock() {

@@ -55,6 +55,12 @@ func (s *Shard) lockAndRecall(h *held) error {
 
 // readWhole locks a lane for a question. Unless it fails, the caller unlocks it.
 func (s *Shard) readWhole(h *held) error {
+	h.mu.giveWay()
+	return s.glanceAt(h)
+}
+
+// glanceAt is readWhole for a reader that holds the lock too briefly to delay Apply, or is Apply.
+func (s *Shard) glanceAt(h *held) error {
 	for {
 		if h.unasked.Load() != 0 {
 			h.unasked.Store(0)
@@ -101,7 +107,7 @@ func (s *Shard) readLane(id uint64, visit func(*held)) error {
 	if h == nil {
 		return err
 	}
-	if err := s.readWhole(h); errors.Is(err, ErrNoLane) {
+	if err := s.glanceAt(h); errors.Is(err, ErrNoLane) {
 		return nil
 	} else if err != nil {
 		return err

@@ -109,10 +109,11 @@ type Shard struct {
 	rooms         roomIndex
 
 	// Only Apply uses these.
-	counters counters
-	touched  []*held // changed since the last tick
-	changed  changes // since the last checkpoint
-	saver    saver
+	counters   counters
+	touched    []*held // changed since the last tick
+	changed    changes // since the last checkpoint
+	saver      saver
+	precedence precedence
 
 	votes     relayVotes
 	incidents *incidentstore.Store
@@ -188,6 +189,7 @@ func (s *Shard) Begun() uint64 { return s.begun.Load() }
 // Apply applies the log's next command. An error means that this replica's disk has failed it.
 func (s *Shard) Apply(index uint64, entry []byte) ([]byte, error) {
 	s.begun.Store(index)
+	defer s.precedence.afterEntry()
 	if s.conversion.pending.Load() {
 		return s.applyWhileConverting(index, entry)
 	}
@@ -313,7 +315,7 @@ func (s *Shard) change(h *held) {
 	if h.head.Name.Number > 0 && !h.touched {
 		s.stir(h)
 	}
-	h.mu.lockInApply()
+	s.lockInApply(h)
 	if h.touched {
 		return
 	}
