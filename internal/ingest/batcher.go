@@ -79,6 +79,7 @@ type Batcher struct {
 	started   time.Time
 	phase     time.Duration // of its rounds, on the wall clock
 	held      atomic.Int64  // bytes in all queues
+	heldBack  atomic.Int64  // bytes that wait for room in them
 	hurried   *rate.Limiter
 	awaited   *rate.Limiter
 	sessions  sessions

@@ -10,7 +10,7 @@
 //   - An item counts as saved only once its shard has accepted it, which is after a majority of the copies has fsynced
 //     it.
 //   - A stream's items settle in order, though several entries may be in flight.
-//   - All that waits or is in flight is bounded, in bytes and in time, and what does not fit is refused at once.
+//   - All that waits or is in flight is bounded, in bytes and in time, and what does not fit is refused.
 //
 // # Why nothing is lost or counted twice
 //
@@ -38,6 +38,7 @@
 //     does not, so a distant shard or a slow disk throttles nobody.
 //   - The queue holds only what the shard will take soon. No lane may hold more than is still free, so small rooms get
 //     through beside a keynote (queue.go).
+//   - A stream that finds the queue full stays open, and its next few reports wait for a turn (heldback.go).
 //   - A refused stream waits for a turn, and is asked for its backlog only when there is room for it (turns.go).
 //     Senders go ahead of viewers, since every verdict on their audience needs their reports (line.go).
 //

@@ -243,7 +243,7 @@ func (q *queue) close() {
 	q.mu.Lock()
 	q.closed = true
 	q.refuseUnsent(errClosed)
-	wake := q.settleEnded()
+	wake := q.refuseAllHeldBack(q.settleEnded(), errClosed)
 	q.mu.Unlock()
 	wakeAll(wake)
 }

@@ -32,16 +32,15 @@ func (l *line) first() *Stream {
 }
 
 // advance drops the first, which has had its turn or has given up.
-func (l *line) advance() {
-	had := l.first().turn != nil
+func (l *line) advance(hadTurn bool) {
 	if l.sendersNext() {
 		l.senders[0], l.senders = nil, l.senders[1:]
-		if had {
+		if hadTurn {
 			l.passed++
 		}
 	} else {
 		l.viewers[0], l.viewers = nil, l.viewers[1:]
-		if had {
+		if hadTurn {
 			l.passed = 0
 		}
 	}

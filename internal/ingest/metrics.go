@@ -17,6 +17,9 @@ var (
 	refusals = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "freezeframe_ingest_refusals_total", Help: "Requests and streams whose valid reports were refused, by error code.",
 	}, []string{"code"})
+	waits = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "freezeframe_ingest_waits_total", Help: "Times that a stream's reports found their shard's queue full, and waited for room in place of a refusal.",
+	})
 	queuedBytes = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "freezeframe_ingest_queued_bytes", Help: "Bytes of reports that wait for a shard.",
 	})

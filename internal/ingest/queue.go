@@ -34,6 +34,7 @@ type queue struct {
 	spares       []*entry
 	held         int
 	sendersHeld  int // of held
+	heldBack     int // beside held
 	laneHeld     [laneBuckets]int32
 	congestion   congestion
 	turns        turns
@@ -79,9 +80,9 @@ func (q *queue) admit(now time.Time, s *Stream, size int) error {
 		return errClosed
 	case q.failure != nil && now.Sub(q.failedAt) < coolOff:
 		return q.failure
+	case s.heldBack != nil: // nothing may pass it
+		return q.errFull
 	}
-	limits := &q.batcher.options
-	free := min(limits.ShardBytes, limits.MaxBytes-int(q.batcher.held.Load())) - q.held
 	laneHeld, capacity := int(q.laneHeld[s.at.Lane%laneBuckets]), q.capacity()
 	// The bound in time is soft: a batch that is larger than it must still get its chance.
 	late := laneHeld+min(size, capacity/8) > capacity-q.held-q.turns.promised
@@ -93,10 +94,17 @@ func (q *queue) admit(now time.Time, s *Stream, size int) error {
 	if s.allowance.sender && q.sendersHeld+size <= max(capacity, q.held)/sendersShare {
 		late = false
 	}
-	if late || laneHeld+size > free {
+	if late || !q.hasMemory(s, size) {
 		return q.errFull
 	}
 	return nil
+}
+
+// hasMemory is the bound that holds for a stream's turn too.
+func (q *queue) hasMemory(s *Stream, size int) bool {
+	limits := &q.batcher.options
+	free := min(limits.ShardBytes, limits.MaxBytes-int(q.batcher.held.Load())) - q.held
+	return int(q.laneHeld[s.at.Lane%laneBuckets])+size <= free
 }
 
 // capacity is how much may wait, so that it is saved in time.

@@ -18,6 +18,7 @@ type timeouts struct {
 	ack        time.Duration // the longest that an ack is put off
 	crowdedAck time.Duration // the same for a connection that joins a crowd
 	turn       time.Duration // the longest that a Welcome is put off
+	heldBack   time.Duration // how often reports that wait for room are looked at. So long a wait raises the pace, as a refusal does
 	stranded   time.Duration // how long a client is kept at a gateway that cannot reach its shard
 	close      time.Duration // for the client to read a refusal, which closing first could lose to a reset
 }
@@ -36,6 +37,7 @@ var defaultTimeouts = timeouts{
 	crowdedAck: 35 * time.Second,
 	close:      2 * time.Second,
 	turn:       6 * time.Second, // a client gives a Welcome 10 s
+	heldBack:   2 * time.Second,
 	stranded:   StrandedAfter,
 }
 

@@ -35,7 +35,7 @@ const (
 var (
 	reports = ingesttest.Reports
 	// never keeps timers out of the tests that are not about them.
-	never = timeouts{hello: time.Hour, idle: time.Hour, ack: time.Hour, crowdedAck: time.Hour, close: time.Hour, turn: time.Hour, stranded: time.Hour}
+	never = timeouts{hello: time.Hour, idle: time.Hour, ack: time.Hour, crowdedAck: time.Hour, close: time.Hour, turn: time.Hour, heldBack: time.Hour, stranded: time.Hour}
 	flush = wire.Frame{Kind: wire.Flush}
 )
 

@@ -188,6 +188,12 @@ func (s *Server) sheds(c *channel, now time.Time) bool {
 	return !since.IsZero() && s.letsLeave(now.Sub(since), now)
 }
 
+// lagsBehindOthers reports whether it is time to shed clients, which takes a refusal.
+func (s *Server) lagsBehindOthers(c *channel, now time.Time) bool {
+	since := c.stream.OverloadedSince()
+	return !since.IsZero() && now.Sub(since) >= s.config.timeouts.stranded
+}
+
 // letsLeave spreads the clients' moves over the time before the gateway lapses.
 func (s *Server) letsLeave(waited time.Duration, now time.Time) bool {
 	stranded := s.config.timeouts.stranded

@@ -152,8 +152,11 @@ func TestBadBeginningsAreRefused(t *testing.T) {
 	})
 }
 
+// nothingHeldBack is a gateway's memory that has room for a queue of 1,000 bytes, and none for 30 more reports beside it.
+const nothingHeldBack = 1500
+
 func TestOverloadKeepsTheConnectionAndRaisesThePace(t *testing.T) {
-	everyWay(t, Config{}, ingest.Options{ShardBytes: 1000, Timeout: time.Hour}, func(r *rig) {
+	everyWay(t, Config{}, ingest.Options{ShardBytes: 1000, MaxBytes: nothingHeldBack, Timeout: time.Hour}, func(r *rig) {
 		release := r.shards.Hold()
 		c, want := r.join("1"), reports("a", 0, 61)
 		c.send(rows(want[:30]))
@@ -230,7 +233,7 @@ func TestNoClientIsKeptUntilItsGatewayLapses(t *testing.T) {
 func TestAGatewayThatStaysOverloadedSendsItsClientsElsewhere(t *testing.T) {
 	config := Config{timeouts: never}
 	config.timeouts.stranded = -leavingTakes
-	everyWay(t, config, ingest.Options{Gateway: 1, ShardBytes: 1000, Timeout: time.Hour}, func(r *rig) {
+	everyWay(t, config, ingest.Options{Gateway: 1, ShardBytes: 1000, MaxBytes: nothingHeldBack, Timeout: time.Hour}, func(r *rig) {
 		go r.config.Batcher.Beat(r.Context(), r.Shut)
 		defer r.shards.Hold()()
 		first := r.join("1")
