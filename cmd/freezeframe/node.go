@@ -13,7 +13,7 @@ import (
 
 	"example.com/freezeframe/internal/cluster/multiraft"
 	"example.com/freezeframe/internal/cluster/placement"
-	"example.com/freezeframe/internal/lib/background"
+	"example.com/freezeframe/internal/lib/cpubudget"
 	"example.com/freezeframe/internal/lib/runtimetune"
 	"example.com/freezeframe/internal/server/audit"
 	"example.com/freezeframe/internal/server/node"
@@ -41,7 +41,7 @@ To found a cluster, start its nodes with each other in --peers, and run "freezef
 				return usageError{err}
 			}
 			forgetDefaults(cmd.Flags(), &config)
-			runtimetune.KeepSpareThreads(cmd.Context(), background.All)
+			runtimetune.KeepSpareThreads(cmd.Context(), cpubudget.Background)
 			config.Founder = node.NewFounder(config.Dir)
 			shared.gateway.Founder = config.Founder
 			return shared.run(cmd, func(ctx context.Context, secrets []string, log *audit.Log) (*node.Node, error) {

@@ -3,25 +3,30 @@ package fanout
 import (
 	"context"
 	"errors"
-	"runtime"
 	"sync/atomic"
 	"time"
 
+	"example.com/freezeframe/internal/lib/cpubudget"
 	"example.com/freezeframe/internal/lib/fairqueue"
 )
 
-// laneWork is the queue of the questions to lanes, by room. One room may take three quarters of the cores, which leaves
-// the rest to reports and other rooms. There are more places than cores because a question keeps its own while it reads the disk.
+// laneWork is the queue of the questions to lanes, by room. dearWork is the same for the dear questions on large rooms.
 //
 // A ticket's later rounds go first and only its first is refused for waiting, so the work that is done under overload ends in verdicts.
-var laneWork = fairqueue.New(fairqueue.Limits{
-	Places: max(8, 2*runtime.GOMAXPROCS(0)), TenantPlaces: max(1, runtime.GOMAXPROCS(0)*3/4), Waiting: 4096, Wait: time.Second,
-})
+var laneWork, dearWork = queueFor(cpubudget.Tickets), queueFor(cpubudget.Pages)
 
-// dearWork is laneWork for the dear questions on large rooms. However many of those wait, most of the cores are left.
-var dearWork = fairqueue.New(fairqueue.Limits{
-	Places: max(4, runtime.GOMAXPROCS(0)), TenantPlaces: max(1, runtime.GOMAXPROCS(0)/3), Waiting: 4096, Wait: time.Second,
-})
+// queueFor lets one room have all of a share. The other rooms have places beside those, as a question keeps its own while it reads the disk.
+func queueFor(share *cpubudget.Share) *fairqueue.Queue {
+	const leastPlaces, leastWhileBehind = 8, 4
+	places := func() (all, room int) {
+		room = share.Places()
+		if cpubudget.ReportsAreBehind() {
+			return max(2*room, leastWhileBehind), room
+		}
+		return max(2*room, leastPlaces), room
+	}
+	return fairqueue.New(fairqueue.Limits{Places: places, Use: share.Use, Waiting: 4096, Wait: time.Second})
+}
 
 func (r *askRequest) queue() *fairqueue.Queue {
 	if r.apart() {

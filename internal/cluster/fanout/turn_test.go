@@ -13,7 +13,7 @@ import (
 
 func TestARequestIsRefusedForOthersWorkAndNotForItsOwn(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		queue := fairqueue.New(fairqueue.Limits{Places: 1, TenantPlaces: 1, Waiting: 100, Wait: time.Second})
+		queue := fairqueue.New(fairqueue.Limits{Places: func() (int, int) { return 1, 1 }, Waiting: 100, Wait: time.Second})
 		request := func() *errgroup.Group {
 			var turn requestTurn
 			var lanes errgroup.Group

@@ -23,6 +23,7 @@ import (
 	"example.com/freezeframe/internal/cluster/rpc"
 	"example.com/freezeframe/internal/cluster/skew"
 	"example.com/freezeframe/internal/lib/background"
+	"example.com/freezeframe/internal/lib/cpubudget"
 	"example.com/freezeframe/internal/lib/runtimetune"
 	"example.com/freezeframe/internal/storage/durable"
 	"example.com/freezeframe/internal/storage/wal"
@@ -126,7 +127,7 @@ func Open(config Config) (*Node, error) {
 func open(config Config) (*Node, error) {
 	config.RetainBytes = cmp.Or(config.RetainBytes, defaultRetainBytes)
 	n := &Node{config: config, mesh: mesh{outboxes: map[outboxKey]*outbox{}}, pulls: make(chan struct{}, maxPulls), born: time.Now(), stop: func() {}}
-	n.applying = background.NewTurns(background.Applying)
+	n.applying = background.NewTurns(cpubudget.Reports)
 	n.copyLimit = newThrottle(cmp.Or(config.CopyRate, DefaultCopyRate))
 	n.view.Store(&view{})
 	var err error
@@ -296,6 +297,8 @@ func (n *Node) Run(clockTrusted func() bool) {
 	n.ticking.Go(func() {
 		next := time.NewTimer(0)
 		defer next.Stop()
+		var backlog backlog
+		defer backlog.alarm.Set(false)
 		counted := time.Now()
 		for beat, due := false, time.Now(); ctx.Err() == nil; {
 			gap := time.Since(counted).Round(tick)
@@ -308,14 +311,16 @@ func (n *Node) Run(clockTrusted func() bool) {
 			sound, stalled := err == nil && !n.stopping.Load() && clockTrusted(), stall >= stallLimit+time.Duration(n.strain.slackTicks())*tick
 			n.slow.Store(sound && stalled)
 			n.fit.Store(sound && !stalled)
-			paused := n.paused()
+			paused, behind := n.paused(), false
 			for _, g := range n.Groups() {
 				g.do(func() {
 					g.anchoring.noteGap(int(gap / tick))
 					g.notePause(int(gap / tick))
 					g.tick(paused, beat)
+					behind = behind || g.behind()
 				})
 			}
+			backlog.tick(behind, n.strain.starved())
 			if beat {
 				n.countTroubled()
 				n.measureDistance()

@@ -28,16 +28,23 @@ func TestUnsealedReportsAreBoundedByThePeriodHoweverLargeTheMachine(t *testing.T
 
 const testQuarter = leastShareBytes / 4
 
+// watchedShare is one place, and is called whenever that is asked for.
+type watchedShare func() bool
+
+func (w watchedShare) Places() int {
+	w()
+	return 1
+}
+
+func (watchedShare) Use(int32) {}
+
 func TestALeaderHoldsReportsBackOnlyWhileItCodesASeal(t *testing.T) {
 	for waiting, want := range map[int64]bool{testQuarter/4 - 1: true, testQuarter / 4: false} {
 		s := &Shard{opt: Options{SealEvery: time.Second, Budget: NewBudget(math.MaxInt64)}}
 		s.sealer.unsealed.Store(testQuarter + waiting)
 		// The coder's first turn shows what is admitted meanwhile.
 		meanwhile := sync.OnceValue(func() bool { return s.Admits(command.NewReports(nil)) })
-		s.opt.Sealing = background.NewTurns(func(cores int) int {
-			meanwhile()
-			return cores
-		})
+		s.opt.Sealing = background.NewTurns(watchedShare(meanwhile))
 		if err := s.findBlocks(&checkpoint{bytes: testQuarter, shipment: s.promise(1, "")}); err != nil {
 			t.Fatal(err)
 		}

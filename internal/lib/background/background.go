@@ -1,10 +1,10 @@
 // Package background keeps work that nobody waits for from filling Go's run queue, which has no priorities.
 //
-// Such work goes in short turns, and only about as many at once as there are cores. Anything else then waits for one turn at most.
+// Such work goes in short turns, and only as many at once as its share of the cores allows. Anything else then waits for one turn at most.
 package background
 
 import (
-	"example.com/freezeframe/internal/lib/runtimetune"
+	"container/list"
 	"runtime"
 	"sync"
 	"time"
@@ -13,43 +13,31 @@ import (
 // longestTurn is when a turn is given to the next, though its holder has not ended it. That one may be waiting for a disk or a lock.
 const longestTurn = 50 * time.Millisecond
 
-// Applying is how many goroutines may apply the log at once on some cores.
-func Applying(cores int) int { return (5*cores + 7) / 8 }
-
-// Sealing is how many may code and write checkpoints. They have turns of their own, or long entries would starve them.
-func Sealing(cores int) int { return (cores + 2) / 3 }
-
-// All is the most goroutines that have a turn at once.
-func All(cores int) int { return Applying(cores) + Sealing(cores) }
+// Share is a part of the cores, as package cpubudget gives them out.
+type Share interface {
+	Places() int
+	Use(more int32)
+}
 
 // Turns are taken in order. A nil one makes nobody wait.
 type Turns struct {
-	share func(cores int) int
+	share Share
 
 	mu      sync.Mutex
 	taken   int
-	waiting []chan struct{}
+	waiting list.List // of chan struct{}, which is closed to give a turn
 }
 
-// NewTurns returns turns for a share of the cores, which follows their number.
-func NewTurns(share func(cores int) int) *Turns { return &Turns{share: share} }
+// NewTurns returns turns for a share of the cores.
+func NewTurns(share Share) *Turns { return &Turns{share: share} }
 
-func (t *Turns) limit() int { return t.share(runtimetune.Cores()) }
-
-func (t *Turns) take() (end func()) {
+// Take waits for a turn, and returns the function that ends it. It returns nil if giveUp, which may be nil, comes first.
+func (t *Turns) Take(giveUp <-chan time.Time) (end func()) {
 	if t == nil {
 		return func() {}
 	}
-	t.mu.Lock()
-	t.taken++
-	if len(t.waiting) == 0 && t.taken <= t.limit() {
-		t.mu.Unlock()
-	} else {
-		called := make(chan struct{})
-		t.waiting = append(t.waiting, called)
-		t.mu.Unlock()
-		<-called
-		runtime.Gosched() // a goroutine that is woken jumps the run queue
+	if !t.await(giveUp) {
+		return nil
 	}
 	overdue := time.AfterFunc(longestTurn, t.pass)
 	return func() {
@@ -59,11 +47,43 @@ func (t *Turns) take() (end func()) {
 	}
 }
 
+func (t *Turns) await(giveUp <-chan time.Time) (taken bool) {
+	t.mu.Lock()
+	if t.waiting.Len() == 0 && t.taken < t.share.Places() {
+		t.use(1)
+		t.mu.Unlock()
+		return true
+	}
+	called := make(chan struct{})
+	place := t.waiting.PushBack(called)
+	t.mu.Unlock()
+	select {
+	case <-called:
+		runtime.Gosched() // a goroutine that is woken jumps the run queue
+		return true
+	case <-giveUp:
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	select {
+	case <-called:
+		return true
+	default:
+		t.waiting.Remove(place)
+		return false
+	}
+}
+
+func (t *Turns) use(more int32) {
+	t.taken += int(more)
+	t.share.Use(more)
+}
+
 func (t *Turns) pass() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for t.taken--; len(t.waiting) > 0 && t.taken-len(t.waiting) < t.limit(); t.waiting = t.waiting[1:] {
-		close(t.waiting[0])
+	for t.use(-1); t.waiting.Len() > 0 && t.taken < t.share.Places(); t.use(1) {
+		close(t.waiting.Remove(t.waiting.Front()).(chan struct{}))
 	}
 }
 
@@ -79,7 +99,7 @@ type Job struct {
 
 // Start waits for the job's first turn.
 func (t *Turns) Start() *Job {
-	j := &Job{turns: t, end: t.take()}
+	j := &Job{turns: t, end: t.Take(nil)}
 	j.began = time.Now()
 	return j
 }
@@ -91,7 +111,7 @@ func (j *Job) Yield() bool {
 	}
 	j.end()
 	runtime.Gosched()
-	j.end = j.turns.take()
+	j.end = j.turns.Take(nil)
 	j.began = time.Now()
 	return true
 }

@@ -10,9 +10,28 @@ import (
 	"example.com/freezeframe/internal/lib/bubble"
 )
 
+type places int
+
+func (p places) Places() int { return int(p) }
+func (places) Use(int32)     {}
+
+func TestOneWhoGivesUpTakesNoTurn(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		turns := NewTurns(places(1))
+		end := turns.Take(nil)
+		if turns.Take(time.After(longestTurn/2)) != nil {
+			t.Error("two have the only turn")
+		}
+		end()
+		if turns.taken != 0 || turns.waiting.Len() != 0 {
+			t.Errorf("%d turns are taken, and %d are awaited", turns.taken, turns.waiting.Len())
+		}
+	})
+}
+
 func TestOnlyAsManyRunAsThereAreCoresAndNoneBlocksTheRest(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		turns := NewTurns(func(cores int) int { return cores })
+		turns := NewTurns(places(runtime.GOMAXPROCS(0)))
 		var begun atomic.Int64
 		cores, finish := int64(runtime.GOMAXPROCS(0)), make(chan struct{})
 		for range 3 * cores {

@@ -18,8 +18,10 @@ var ErrFull = errors.New("too much work is waiting")
 
 // Limits is the size of a queue.
 type Limits struct {
-	// Places is how much work runs at once, and TenantPlaces how much of one tenant's.
-	Places, TenantPlaces int
+	// Places returns how much work may run at once just now, and how much of one tenant's. Neither is ever 0.
+	Places func() (all, tenant int)
+	// Use, if set, is told of each place that is taken or given back.
+	Use func(more int32)
 	// Waiting is how much of one tenant's work may wait. All tenants together may have four times as much.
 	Waiting int
 	// Wait is how long work that is not urgent may wait.
@@ -90,7 +92,8 @@ func (q *Queue) enter(ctx context.Context, name string, urgent bool) (*tenant, e
 		t = &tenant{name: name, used: q.virtual}
 		q.tenants[name] = t
 	}
-	if q.running < q.limits.Places && t.running < q.limits.TenantPlaces {
+	q.passOn() // there may be more places than there were, and those who wait come first
+	if all, own := q.limits.Places(); q.running < all && t.running < own {
 		q.start(t)
 		return t, nil
 	}
@@ -128,9 +131,16 @@ func (q *Queue) enter(ctx context.Context, name string, urgent bool) (*tenant, e
 }
 
 func (q *Queue) start(t *tenant) {
-	q.running, t.running = q.running+1, t.running+1
+	q.use(t, 1)
 	t.used = max(t.used, q.virtual)
 	q.virtual = t.used
+}
+
+func (q *Queue) use(t *tenant, more int32) {
+	q.running, t.running = q.running+int(more), t.running+int(more)
+	if q.limits.Use != nil {
+		q.limits.Use(more)
+	}
 }
 
 func (q *Queue) remove(t *tenant, line *list.List, waiter *list.Element) {
@@ -147,19 +157,18 @@ func (q *Queue) forget(t *tenant) {
 	}
 }
 
-// release passes a place on. Only one more piece of work can start, as all that could had started before.
 func (q *Queue) release(done *tenant, held time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	done.used += held
-	q.running, done.running = q.running-1, done.running-1
-	var next *tenant
-	for t := range q.backlogged {
-		if t.running < q.limits.TenantPlaces && (next == nil || t.used < next.used) {
-			next = t
-		}
-	}
-	if next != nil {
+	q.use(done, -1)
+	q.passOn()
+	q.forget(done)
+}
+
+// passOn gives the free places to those who wait.
+func (q *Queue) passOn() {
+	for next := q.next(); next != nil; next = q.next() {
 		line := &next.urgent
 		if line.Len() == 0 {
 			line = &next.normal
@@ -168,5 +177,18 @@ func (q *Queue) release(done *tenant, held time.Duration) {
 		q.remove(next, line, line.Front())
 		q.start(next)
 	}
-	q.forget(done)
+}
+
+// next returns the waiting tenant that has used the least, if there is a place for any.
+func (q *Queue) next() (next *tenant) {
+	all, own := q.limits.Places()
+	if q.running >= all {
+		return nil
+	}
+	for t := range q.backlogged {
+		if t.running < own && (next == nil || t.used < next.used) {
+			next = t
+		}
+	}
+	return next
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,7 +22,7 @@ func taking(d time.Duration) func(Pause) error {
 
 func TestATenantWithDearWorkGetsNoMoreTime(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		q := New(Limits{Places: 1, TenantPlaces: 1, Waiting: 100, Wait: time.Hour})
+		q := New(Limits{Places: func() (int, int) { return 1, 1 }, Waiting: 100, Wait: time.Hour})
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
 		used := map[string]time.Duration{}
@@ -46,7 +47,7 @@ func TestATenantWithDearWorkGetsNoMoreTime(t *testing.T) {
 
 func TestAFloodIsRefusedAndHoldsUpNoOtherTenant(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		q := New(Limits{Places: 2, TenantPlaces: 1, Waiting: 10, Wait: 450 * time.Millisecond})
+		q := New(Limits{Places: func() (int, int) { return 2, 1 }, Waiting: 10, Wait: 450 * time.Millisecond})
 		outcomes := make(chan error, 20)
 		for range cap(outcomes) {
 			go func() { outcomes <- q.Do(t.Context(), "flood", false, taking(100*time.Millisecond)) }()
@@ -75,7 +76,7 @@ func TestAFloodIsRefusedAndHoldsUpNoOtherTenant(t *testing.T) {
 
 func TestUrgentWorkGoesFirstAndAbandonedWorkNeverStarts(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		q := New(Limits{Places: 1, TenantPlaces: 1, Waiting: 10, Wait: time.Hour})
+		q := New(Limits{Places: func() (int, int) { return 1, 1 }, Waiting: 10, Wait: time.Hour})
 		abandoned, abandon := context.WithCancel(t.Context())
 		var order []string
 		var callers sync.WaitGroup
@@ -98,11 +99,36 @@ func TestUrgentWorkGoesFirstAndAbandonedWorkNeverStarts(t *testing.T) {
 }
 
 func TestWorkThatPausesLendsItsPlace(t *testing.T) {
-	q := New(Limits{Places: 1, TenantPlaces: 1, Waiting: 1, Wait: time.Second})
+	q := New(Limits{Places: func() (int, int) { return 1, 1 }, Waiting: 1, Wait: time.Second})
 	err := q.Do(t.Context(), "slow", false, func(pause Pause) error {
 		return pause(func() error { return q.Do(t.Context(), "other", false, taking(0)) })
 	})
 	if err != nil || q.running != 0 {
 		t.Errorf("got %v, with %d running", err, q.running)
 	}
+}
+
+func TestPlacesFollowTheirLimit(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var places, inUse atomic.Int32
+		places.Store(3)
+		q := New(Limits{
+			Places: func() (int, int) { return 10, int(places.Load()) }, Use: func(more int32) { inUse.Add(more) },
+			Waiting: 10, Wait: time.Hour,
+		})
+		finish := make(chan struct{})
+		defer close(finish)
+		for range 10 {
+			go func() { _ = q.Do(t.Context(), "keynote", false, func(Pause) error { <-finish; return nil }) }()
+		}
+		for _, step := range []struct{ limit, want int32 }{{1, 2}, {1, 1}, {1, 1}, {4, 4}} {
+			synctest.Wait()
+			places.Store(step.limit)
+			finish <- struct{}{}
+			synctest.Wait()
+			if got := inUse.Load(); got != step.want {
+				t.Errorf("with a limit of %d, %d run, want %d", step.limit, got, step.want)
+			}
+		}
+	})
 }

@@ -9,31 +9,28 @@ import (
 	"slices"
 	"time"
 
-	"example.com/freezeframe/internal/lib/runtimetune"
+	"example.com/freezeframe/internal/lib/background"
+	"example.com/freezeframe/internal/lib/cpubudget"
 	"example.com/freezeframe/internal/lib/tlsrecord"
 )
 
-// turns bounds how many TLS handshakes compute at once, so that a storm of new clients
-// leaves cores to those who are connected. A turn runs from reading the client's hello
-// to the next read or write: it covers the key exchange and the signature, and no wait for a slow client.
-type turns struct{ taken chan struct{} }
-
 var errHandshakes = errors.New("too many TLS handshakes at once")
 
-func (s *socket) awaitTurn(t *turns, patience time.Duration) error {
-	select {
-	case t.taken <- struct{}{}:
-		s.turn.Store(t)
-		return nil
-	case <-time.After(patience):
+// awaitTurn holds handshakes to their share of the cores, so that a storm of new clients leaves some to those who are connected.
+// A turn runs from reading the client's hello to the next read or write: it covers the key exchange and the signature, and no wait for a slow client.
+func (s *socket) awaitTurn(handshakes *background.Turns, patience time.Duration) error {
+	end := handshakes.Take(time.After(patience))
+	if end == nil {
 		return errHandshakes
 	}
+	s.turn.Store(&end)
+	return nil
 }
 
 func (s *socket) endTurn() {
 	if s.turn.Load() != nil {
-		if t := s.turn.Swap(nil); t != nil {
-			<-t.taken
+		if end := s.turn.Swap(nil); end != nil {
+			(*end)()
 		}
 	}
 }
@@ -43,7 +40,7 @@ func (s *Server) tlsConfig() *tls.Config {
 	own.NextProtos = []string{"http/1.1"}
 	own.MinVersion = max(own.MinVersion, tls.VersionTLS12)
 	shared := s.shareTickets(own.Clone())
-	handshakes := &turns{taken: make(chan struct{}, max(1, runtimetune.Cores()/2))}
+	handshakes := background.NewTurns(cpubudget.Joins)
 	own.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if err := hello.Conn.(*socket).awaitTurn(handshakes, s.config.timeouts.hello/2); err != nil {
 			s.turnedAway.mark()

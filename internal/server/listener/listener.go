@@ -68,7 +68,7 @@ type socket struct {
 	excess   bool
 	closed   atomic.Bool
 	// turn is set while this connection's handshake may use the CPU.
-	turn atomic.Pointer[turns]
+	turn atomic.Pointer[func()]
 	// tap is set from a TLS 1.3 handshake until the connection is known to be a stream, or not to be one.
 	tap atomic.Pointer[tlsrecord.Tap]
 }

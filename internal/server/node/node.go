@@ -28,6 +28,7 @@ import (
 	"example.com/freezeframe/internal/cluster/wayin"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/background"
+	"example.com/freezeframe/internal/lib/cpubudget"
 	"example.com/freezeframe/internal/server/audit"
 	"example.com/freezeframe/internal/server/erasure"
 	"example.com/freezeframe/internal/storage/history"
@@ -220,7 +221,7 @@ func (n *Node) join(ctx, running context.Context, config Config) (err error) {
 		FirstCommand: firstCommand, Flags: config.settings(), Describe: describeShard, BeforeVouch: n.beforeVouch(&config), BeforeProposal: n.holdRegistrations, NotReady: n.vouches.Ready,
 		Chores: map[string]func() error{"write its audit log": config.Audit.Failure, "finish a vouch": n.vouches.Failure},
 		Machines: machines{
-			History: history.Options{Archive: n.archive, Stopping: running}, SealEvery: config.SealEvery, Shipper: blocks, Sealing: background.NewTurns(background.Sealing),
+			History: history.Options{Archive: n.archive, Stopping: running}, SealEvery: config.SealEvery, Shipper: blocks, Sealing: background.NewTurns(cpubudget.Seals),
 			Windows: shard.NewWindowCache(shard.WindowCacheBytes(debug.SetMemoryLimit(-1))), Budget: shard.NewBudget(debug.SetMemoryLimit(-1)), Now: config.Now, Damaged: n.damaged, Asked: n.board.Asked,
 		},
 	}

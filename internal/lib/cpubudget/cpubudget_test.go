@@ -1,0 +1,52 @@
+package cpubudget
+
+import (
+	"testing"
+
+	"example.com/freezeframe/internal/lib/runtimetune"
+)
+
+func TestPlaces(t *testing.T) {
+	for name, c := range map[string]struct {
+		share        *Share
+		cores, taken int
+		behind       bool
+		want         int
+	}{
+		"tickets borrow idle cores":            {Tickets, 8, 0, false, 6},
+		"only those that others leave":         {Tickets, 8, 5, false, 3},
+		"but are sure of their share":          {Tickets, 8, 9, false, 2},
+		"and have no more while reports lag":   {Tickets, 8, 0, true, 2},
+		"as have joins":                        {Joins, 8, 0, true, 2},
+		"reports lose nothing to a storm":      {Reports, 8, 20, false, 5},
+		"nor do seals":                         {Seals, 8, 20, true, 3},
+		"on one core every kind has one place": {Pages, 1, 4, true, 1},
+	} {
+		if got := c.share.places(c.cores, c.taken, c.behind); got != c.want {
+			t.Errorf("%s: %d places, want %d", name, got, c.want)
+		}
+	}
+}
+
+func TestNothingIsLentUntilEveryAlarmHasEnded(t *testing.T) {
+	cores := runtimetune.Cores()
+	want := func(when string, places int) {
+		if got := Tickets.Places(); got != places {
+			t.Errorf("%s, tickets have %d places, want %d", when, got, places)
+		}
+	}
+	var first, second Alarm
+	first.Set(true)
+	first.Set(true)
+	second.Set(true)
+	second.Set(false)
+	second.Set(false)
+	want("with one alarm left", Tickets.sure(cores))
+	first.Set(false)
+	Tickets.Use(100)
+	want("with none, whatever they use themselves", Tickets.most(cores))
+	Seals.Use(100)
+	want("beside other work", Tickets.sure(cores))
+	Tickets.Use(-100)
+	Seals.Use(-100)
+}
