@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/lib/apierr"
-	"example.com/freezeframe/internal/lib/cborenc"
 )
 
 const (
@@ -137,31 +136,6 @@ func (c *Client) Send(class Class, addr, method string, fill func(dst []byte) []
 // SendByAnyWay is Send on the way that calls take, which leads through another node while the link is broken.
 func (c *Client) SendByAnyWay(class Class, addr, method string, fill func(dst []byte) []byte) error {
 	return c.link(linkKey{addr, c.wayTo(addr).via, class}).send(kindMessage, 0, method, fill)
-}
-
-// Ask is Call with a request and a reply in CBOR.
-func Ask[Reply any](ctx context.Context, c *Client, addr, method string, request any) (*Reply, error) {
-	body, err := c.Call(ctx, addr, method, cborenc.Marshal(request))
-	if err != nil {
-		return nil, err
-	}
-	reply := new(Reply)
-	return reply, cborenc.Unmarshal(body, reply)
-}
-
-// Answer makes a Handler for Ask.
-func Answer[Request, Reply any](h func(context.Context, *Request) (Reply, error)) Handler {
-	return func(ctx context.Context, body []byte) ([]byte, error) {
-		request := new(Request)
-		if err := cborenc.Unmarshal(body, request); err != nil {
-			return nil, apierr.New(apierr.Invalid, "unreadable request from a peer: %v", err)
-		}
-		reply, err := h(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		return cborenc.Marshal(reply), nil
-	}
 }
 
 func (c *Client) dial(ctx context.Context, addr, via string) (*conn, error) {

@@ -66,7 +66,7 @@ type Server struct {
 	identities []identity
 	edgeMay    func(method string, body []byte) bool
 
-	calls, inline, messages, streams sync.Map // by method
+	calls, inline, unencoded, messages, streams sync.Map // by method
 }
 
 // ServerConfig says where a Server listens and whom it trusts.
