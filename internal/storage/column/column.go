@@ -30,6 +30,9 @@ const (
 	// takes far more bits and time. A page therefore goes on until it has pagePieces, or else longPageCells values.
 	pagePieces    = 8
 	longPageCells = 4 * pageCells
+	// Storms of tickets are on crowds, and each ticket reads one session from many blocks. So a block's pages after the
+	// first crowdedFrom, which hold some 500 sessions, are half as long. They take a tenth more bytes (journal/ticket-path.md).
+	crowdedFrom, crowdedPageCells = 32, pageCells / 2
 )
 
 // ErrMalformed means that the bytes are not a block that this release can read.

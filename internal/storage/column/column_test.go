@@ -114,6 +114,25 @@ func TestOneSessionNeedsLittleOfALargeBlock(t *testing.T) {
 	}
 }
 
+func TestACrowdsPagesAreShort(t *testing.T) {
+	b := columntest.Mix(t, 2000, 2000, 1)[0]
+	block := encode(t, b.Series)
+	check(t, block, b.Series, nil)
+	// The index and the layouts are the same for every session, and are taken off.
+	pagesOf := func(first uint32) (bytes int) {
+		for slot := first; slot < first+200; slot++ {
+			one, two := &countingSource{Bytes: block}, &countingSource{Bytes: block}
+			check(t, one, b.Series, []uint32{0})
+			check(t, two, b.Series, []uint32{0, slot})
+			bytes += two.read - one.read
+		}
+		return bytes
+	}
+	if early, late := pagesOf(100), pagesOf(1500); late*4 > early*3 {
+		t.Errorf("the first sessions' pages have %d bytes, and the later ones' %d", early, late)
+	}
+}
+
 // The stored block pins the format: the priors, the predictions and the order of columns.
 func TestVersion1StaysReadable(t *testing.T) {
 	const path = "testdata/version1.block"
