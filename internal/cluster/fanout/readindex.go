@@ -167,6 +167,12 @@ func (p *quorumRead) order() map[uint32][]string {
 	return order
 }
 
+// hasOwnCopy reports whether this process has a copy of a shard that is fit to be asked first.
+func (p *quorumRead) hasOwnCopy(shard uint32) bool {
+	replies := p.replies(shard)
+	return readIndex(replies) != 0 && slices.Contains(p.router.health.current(shard, replies), p.router.judges.self)
+}
+
 // nearReplies returns those of the nearest copies, unless those are so far behind that a few long round trips would be quicker.
 // A near copy always seems a little behind, as it answered earlier.
 func (r *Router) nearReplies(shard uint32, replies []reply) []reply {

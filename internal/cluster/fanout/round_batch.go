@@ -29,6 +29,8 @@ const (
 	batchedFrom = 4
 	// The gap grows with the lanes, as what a batch saves does.
 	gapForALane, longestGap = 200 * time.Microsecond, 6 * time.Millisecond
+	// A census visits every lane of a huge room, whose later rounds visit few. So it leaves only once in this long while tickets keep coming.
+	censusTick = 25 * time.Millisecond
 	// fullBatch keeps a node's response to a few MB.
 	fullBatch = 64
 )
@@ -64,6 +66,16 @@ type lineKey struct {
 	lanes, retired, kept int
 	// barrier sets apart the rounds that need a shard's leader, as they may have to wait for an election.
 	barrier bool
+	// ticks sets apart the first rounds on a huge room.
+	ticks bool
+}
+
+// gap is how long after the last batch the next one leaves. A line that has none under way has just been made, or has a batch waiting.
+func (k lineKey) gap(underWay int) time.Duration {
+	if k.ticks {
+		return time.Duration(max(1, underWay)) * censusTick
+	}
+	return time.Duration(underWay) * min(time.Duration(k.lanes-k.retired)*gapForALane, longestGap)
 }
 
 // line is a room's rounds. It exists while any waits or is under way.
@@ -90,12 +102,14 @@ type batch struct {
 // ask has a round answered together with others. It returns neither an answer nor an error if the round must go alone.
 func (b *batches) ask(ctx context.Context, r *round) (*heard, error) {
 	room := &r.request.Room
-	goesAlone := r.request.ForErasure || r.request.Only != nil || dear(r.request.Questions[0])
+	goesAlone := r.request.ForErasure || dear(r.request.Questions[0])
 	if goesAlone || !batched(room) || r.request.From != 0 {
 		return nil, nil
 	}
 	needs := r.needs(r.request.Shards)
-	key := lineKey{r.request.ID, room.Home, room.Lanes, room.Retired, len(room.Kept), slices.ContainsFunc(needs, func(ref shardRef) bool { return ref.After == 0 })}
+	key := lineKey{room: r.request.ID, home: room.Home, lanes: room.Lanes, retired: room.Retired, kept: len(room.Kept)}
+	key.barrier = slices.ContainsFunc(needs, func(ref shardRef) bool { return ref.After == 0 })
+	key.ticks = loyal(room) && r.request.Questions[0].Coverage != nil
 	joined, place := b.join(key, r, needs)
 	if joined == nil {
 		return nil, nil
@@ -145,8 +159,7 @@ func (b *batches) join(key lineKey, r *round, needs []shardRef) (_ *batch, place
 		next.order = r.order
 	}
 
-	gap := min(time.Duration(key.lanes-key.retired)*gapForALane, longestGap)
-	switch wait := time.Until(l.lastLeft.Add(time.Duration(l.underWay) * gap)); {
+	switch wait := time.Until(l.lastLeft.Add(key.gap(l.underWay))); {
 	case wait <= 0 || place+1 == fullBatch:
 		b.depart(key, l)
 	case fresh:

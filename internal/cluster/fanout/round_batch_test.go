@@ -71,6 +71,29 @@ func TestBatchesDoNotGrowWithTheTicketsAndAreFewerWhenNodesAreSlow(t *testing.T)
 	}
 }
 
+func TestAStormsFirstRoundsShareOneCensusForEachTick(t *testing.T) {
+	var finished atomic.Int32
+	bubble.Test(t, func(t *testing.T) {
+		b := echoing(5*time.Millisecond, &finished)
+		var asking sync.WaitGroup
+		for n := range 1000 {
+			asking.Go(func() {
+				first, began := numbered(n, uint64(1+n)), time.Now()
+				first.request.Questions[0].Coverage = new(scan.CoverageQuestion)
+				got, err := b.ask(t.Context(), first)
+				if took := time.Since(began); err != nil || got.Seen[0] <= uint64(n) || took > censusTick+5*time.Millisecond {
+					t.Errorf("round %d got %+v, %v after %v", n, got, err, took)
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		asking.Wait()
+	})
+	if most := int32(time.Second/censusTick) + 1; finished.Load() > most {
+		t.Errorf("a second's first rounds took %d censuses", finished.Load())
+	}
+}
+
 func TestALoneTicketWaitsForNoBatch(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		b, began := echoing(time.Millisecond, new(atomic.Int32)), time.Now()

@@ -18,6 +18,9 @@ import (
 // A scope is only a short cut, and the answer is the same as from all lanes. A skipped lane counts with the late reports that it had
 // in the census. Any that it has taken since are not read by this verdict, so they cannot make its rounds disagree.
 
+// widestScope is the most lanes that a round asks by itself. On more, as in a room from before panels, it does better in a batch.
+const widestScope = 16
+
 // census is what the later rounds of a verdict need of its first.
 type census struct {
 	// time is what it read, and people is whom it looked for.
@@ -112,7 +115,7 @@ func (m *room) askScope(ctx context.Context, q *scan.Question) (*scan.Answer, er
 		return nil, nil
 	}
 	numbers := c.scope(&asked, q)
-	if numbers == nil {
+	if numbers == nil || len(numbers) > widestScope {
 		return nil, nil
 	}
 	var shards []uint32
@@ -122,7 +125,7 @@ func (m *room) askScope(ctx context.Context, q *scan.Question) (*scan.Answer, er
 	slices.Sort(shards)
 	request := m.request(q, asked, slices.Compact(shards))
 	request.Only = numbers
-	some, err := m.read(ctx, request)
+	some, err := m.readScope(ctx, request)
 	if err != nil {
 		return nil, err
 	}
