@@ -48,10 +48,12 @@ func TestALaterRoundSkipsTheLanesThatCannotAddToItsAnswer(t *testing.T) {
 	}
 
 	joinLate(2)
+	// A later round need not include what came after the first, so its copy may take a moment to show it.
+	c.eventually("all lanes are asked about somebody whom the census has not looked for", func() bool {
+		a := ask(room, nil, "u-2")
+		return len(a.Accounts) == 1 && a.Late > census.Late
+	})
 	if late := ask(room, nil, "u-9").Late; late != census.Late {
 		t.Errorf("a lane without the person was asked: %d are late, and %d were in the census", late, census.Late)
-	}
-	if a := ask(room, nil, "u-2"); len(a.Accounts) != 1 || a.Late <= census.Late {
-		t.Errorf("not all lanes were asked about somebody whom the census had not looked for: %+v", a)
 	}
 }
