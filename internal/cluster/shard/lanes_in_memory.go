@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
@@ -39,6 +40,9 @@ type held struct {
 	sealedCounts atomic.Pointer[sealedCounts]
 	// watermark is nil until a large lane is asked a question.
 	watermark atomic.Pointer[sharedWatermark]
+
+	// summingPanel is held while the panel's windows are worked out from a block, so that a storm's tickets do not each do that.
+	summingPanel sync.Mutex
 
 	erased bool // only Apply uses it
 }

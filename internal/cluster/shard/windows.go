@@ -127,13 +127,6 @@ func (v *view) loadWindows(b history.Block, set *summary.Set, need *summary.Need
 	if !fresh {
 		charged = set.Bytes()
 	}
-	charge := func() error {
-		grown := set.Bytes() - charged
-		if charged += grown; !v.fits(grown) {
-			return scan.ErrManyNames
-		}
-		return v.givenUp()
-	}
 	err := s.readWindows(b, func(stored history.Source) (err error) {
 		if fresh && stored.Size() > 0 {
 			set, err = openWindows(stored)
@@ -147,16 +140,7 @@ func (v *view) loadWindows(b history.Block, set *summary.Set, need *summary.Need
 		return nil, err
 	}
 	if set == nil {
-		set = summary.NewSet()
-		tracks := 0
-		err = s.store.Read(b, nil, func(e *history.Entry) error {
-			set.Add(e.Slot, e.At, e.Layout, e.Row)
-			if tracks += reportTracks + len(e.Layout.Shape.Received); tracks < chargeEvery {
-				return nil
-			}
-			tracks = 0
-			return charge()
-		})
+		set, err = v.sumUp(b, nil, &charged)
 	}
 	if err != nil {
 		return nil, err
@@ -165,5 +149,27 @@ func (v *view) loadWindows(b history.Block, set *summary.Set, need *summary.Need
 		set.KeepAs(b.Index)
 	}
 	s.opt.Windows.put(blockKey{s.store, b.Lane, b.Index}, set)
-	return set, charge()
+	return set, v.charge(set, &charged)
+}
+
+// sumUp works out the windows of a block's reports: those of some slots, or all if that is nil.
+func (v *view) sumUp(b history.Block, slots []uint32, charged *int) (*summary.Set, error) {
+	set, tracks := summary.NewSet(), 0
+	return set, v.shard.store.Read(b, slots, func(e *history.Entry) error {
+		set.Add(e.Slot, e.At, e.Layout, e.Row)
+		if tracks += reportTracks + len(e.Layout.Shape.Received); tracks < chargeEvery {
+			return nil
+		}
+		tracks = 0
+		return v.charge(set, charged)
+	})
+}
+
+// charge counts what a set has grown by since so many of its bytes were charged, and says why the question must end, if it must.
+func (v *view) charge(set *summary.Set, charged *int) error {
+	grown := set.Bytes() - *charged
+	if *charged += grown; !v.fits(grown) {
+		return scan.ErrManyNames
+	}
+	return v.givenUp()
 }

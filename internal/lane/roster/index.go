@@ -19,6 +19,7 @@ type index struct {
 	byID              []uint32
 	first             first
 	stage             stage
+	picked            picked
 	names             *name.Index
 }
 

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"runtime"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -42,6 +43,8 @@ type lane struct {
 	ledgers  []ledger.Ledger
 	windows  *summary.Set
 	keptFrom int64
+	// panel returns the windows of the panel alone. It makes them from the reports at its first call.
+	panel func() *summary.Set
 	// The ends of the late reports, sorted, and the stays of the late sessions.
 	lateEnds  []int64
 	lateStays []clock.Span
@@ -52,7 +55,7 @@ func (rs *Rooms) build(sessions []*session) (built lanes) {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for part := range slices.Chunk(sessions, rs.options.LaneSize) {
 		l := &lane{rooms: rs, sessions: part, ledgers: make([]ledger.Ledger, len(part)), windows: summary.NewSet(), keptFrom: part[0].room.keptFrom}
-		built = append(built, l)
+		l.panel, built = sync.OnceValue(l.sumUpPanel), append(built, l)
 		group.Go(func() error {
 			var stamps []clock.Stamp
 			for slot, s := range part {
@@ -169,6 +172,20 @@ func (l *lane) Counts(clock.Span, summary.Detail) ([]*summary.Counts, error) {
 }
 
 func (l *lane) Windows(*summary.Need) ([]*summary.Set, error) { return []*summary.Set{l.windows}, nil }
+
+func (l *lane) PanelWindows(clock.Span) ([]*summary.Set, error) { return []*summary.Set{l.panel()}, nil }
+
+func (l *lane) sumUpPanel() *summary.Set {
+	set := summary.NewSet()
+	var row report.Row
+	for _, slot := range l.roster.Panel() {
+		for i := range l.sessions[slot].reports {
+			e := &l.sessions[slot].reports[i]
+			set.Add(slot, clock.Placement{End: e.end, Err: e.err}, l.rooms.rows.decode(e, &row), &row)
+		}
+	}
+	return set
+}
 
 func (l *lane) Reports(slot uint32, ends clock.Span) (rows account.Rows, _ error) {
 	reports, store := l.sessions[slot].reports, &l.rooms.rows

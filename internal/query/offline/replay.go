@@ -85,6 +85,7 @@ func (r *replay) build(n int) error {
 	if err != nil {
 		return err
 	}
+	l.panel() // while it has the reports
 	part := l.rooms
 	tallies := part.talliesOf(part.rooms[r.source.Room])
 	// A mark is numbered by the last of the rooms, and here each lane stands for one.

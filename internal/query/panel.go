@@ -1,0 +1,176 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/panel"
+	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/report"
+)
+
+// In a large room a verdict compares only the panel, so that its cost does not grow with the room. The rules are not told.
+// They see a room that has nobody else, and weigh its witnesses as they would there. Scaling the counts up would
+// have them take one witness for a crowd.
+//
+// Whether the panel is used follows from the reports that the verdict reads, like the finding itself:
+//
+//   - The person only watches. A sender's episodes are sought in their audience, where a panel could miss a small part.
+//   - The audience is large, in the span or in the person's part of it.
+//   - Each of the rules' comparisons finds enough witnesses in the panel. At the first that does not, they begin again with everybody.
+//
+// Changing any of it needs a new rules.Version.
+
+// leastOnRelay of the panel must be compared on the relay of an episode. The rules take as many to settle that a relay worked.
+const leastOnRelay = 10
+
+var errThinPanel = errors.New("the panel has too few witnesses")
+
+// Panels is a Rooms that has a say in the use of panels. Any other has one from panel.From on.
+type Panels interface {
+	// PanelFrom returns the audience above which a verdict uses one, and whether every lane can answer for it yet.
+	PanelFrom() (audience int, ready bool)
+}
+
+func (d *Service) panelFrom() (audience int, ready bool) {
+	if panels, has := d.rooms.(Panels); has {
+		return panels.PanelFrom()
+	}
+	return panel.From, true
+}
+
+// panelUse is what came of the panel in a hearing.
+type panelUse int
+
+const (
+	noPanel panelUse = iota
+	panelCompared
+	// panelPutOff says that everybody was compared in its place, as some nodes run a release that has none.
+	// The digest will be another once they do not, so the verdict cannot be final.
+	panelPutOff
+)
+
+// onPanelIfLarge has the rules judge, on the panel if they may. The hearing's later questions go to the same witnesses.
+func (d *Service) onPanelIfLarge(ctx context.Context, h *hearing, judge func() (*verdict.Verdict, error)) (*verdict.Verdict, error) {
+	from, ready := d.panelFrom()
+	own := h.first.Accounts.Of(h.participant)
+	attended := reportedIn(own, h.span)
+	if perSecond(h.first.Coverage.Reports, attended) <= from || !onlyWatches(own) {
+		return judge()
+	}
+	everybody, narrowed := *h, *h.subject
+	room := &panelRoom{Room: h.room, ready: ready, judging: true}
+	room.convene = sync.OnceValues(func() (*guests, error) {
+		if large, err := everybody.audienceOver(ctx, from, attended); !large {
+			return nil, err
+		}
+		return d.guestsOf(ctx, &everybody, own)
+	})
+	narrowed.room, h.subject = room, &narrowed
+	v, err := judge()
+	if errors.Is(err, errThinPanel) {
+		h.subject = everybody.subject
+		return judge()
+	}
+	room.judging, h.panel = false, room.use
+	return v, err
+}
+
+// reportedIn returns the part of a span from the first of some sessions' reports in it to the last, or all of it if there is none.
+func reportedIn(accounts scan.Accounts, span clock.Span) (part clock.Span) {
+	for i := range accounts {
+		for _, row := range accounts[i].Rows {
+			if span.Contains(row.At.End) {
+				part = part.Cover(clock.Instant(row.At.End).Widen(report.DefaultDur, 0))
+			}
+		}
+	}
+	if part.Empty() {
+		return span
+	}
+	return part.Intersect(span)
+}
+
+func perSecond(reports int, in clock.Span) int { return int(int64(reports) * 1000 / in.Length()) }
+
+func onlyWatches(accounts scan.Accounts) bool {
+	for i := range accounts {
+		for _, row := range accounts[i].Rows {
+			if len(row.Layout.Shape.Sent) > 0 || accounts[i].Session.Role != report.Viewer {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// audienceOver reports whether more than so many reported in an average second of the span, or else of a part of it.
+// A span can reach back to before the room filled, or on into the future. Only then does this take a round.
+func (h *hearing) audienceOver(ctx context.Context, least int, part clock.Span) (bool, error) {
+	if h.audience() > least {
+		return true, nil
+	}
+	answer, err := h.ask(ctx, &scan.Question{Coverage: &scan.CoverageQuestion{Ends: part}})
+	return err == nil && perSecond(answer.Coverage.Reports, part) > least, err
+}
+
+// panelRoom is a room whose windows are those of its panel and of one verdict's guests.
+type panelRoom struct {
+	Room
+	// convene is put off until the windows are first asked, as many tickets never do. It returns nil if everybody is to be compared.
+	convene func() (*guests, error)
+	ready   bool
+	// judging says that the finding is still to be made. What is asked later must not decide on whom it rests.
+	judging bool
+	use     panelUse
+}
+
+func (p *panelRoom) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error) {
+	if q.Windows == nil {
+		return p.Room.Ask(ctx, q)
+	}
+	guests, err := p.convene()
+	switch {
+	case err != nil:
+		return nil, err
+	case guests == nil:
+		return p.Room.Ask(ctx, q)
+	case !p.ready:
+		p.note(panelPutOff)
+		return p.Room.Ask(ctx, q)
+	}
+	p.note(panelCompared)
+	narrowed := *q
+	narrowed.Panel = true
+	answer, err := p.Room.Ask(ctx, &narrowed)
+	if err != nil || answer.Windows == nil {
+		return answer, err
+	}
+	guests.addTo(answer.Windows, q.Windows)
+	for i := range answer.Windows.Probes {
+		got := &answer.Windows.Probes[i]
+		*got = *got.Spelled()
+		if p.judging && tooFew(&q.Windows.Probes[i], got) {
+			return nil, errThinPanel
+		}
+	}
+	return answer, nil
+}
+
+func (p *panelRoom) note(use panelUse) {
+	if p.judging {
+		p.use = use
+	}
+}
+
+// tooFew reports whether a probe compares witnesses on an episode, and finds too few on its relay.
+func tooFew(probe *window.Probe, answer *window.ProbeAnswer) bool {
+	compares := probe.Roll == 0 && slices.ContainsFunc(probe.Streams, func(s window.Probed) bool { return s.Lost })
+	enough := slices.ContainsFunc(answer.Turnouts, func(t window.Turnout) bool { return t.Relay == probe.Near && t.Compared >= leastOnRelay })
+	return compares && !enough
+}

@@ -1,0 +1,167 @@
+package grade
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/query"
+	"example.com/freezeframe/internal/query/offline"
+	"example.com/freezeframe/internal/tools/sim/mix"
+	"example.com/freezeframe/internal/tools/sim/scenario"
+	"example.com/freezeframe/internal/tools/sim/truth"
+	"example.com/freezeframe/internal/tools/sim/world"
+)
+
+var (
+	panelSeed  = flag.Uint64("panel-seed", 1, "the first seed on which verdicts of the panel are compared with everybody's")
+	panelSeeds = flag.Uint64("panel-seeds", 0, "how many seeds to compare; each takes about a minute")
+	panelRooms = flag.String("panel-rooms", "storm wide kinds", "in which rooms")
+)
+
+// withPanelFrom is rooms that have a panel from another audience on.
+type withPanelFrom struct {
+	*offline.Rooms
+	audience int
+}
+
+func (w withPanelFrom) PanelFrom() (audience int, ready bool) { return w.audience, true }
+
+// panelTally counts how the verdicts that may use a panel compare with those on everybody.
+type panelTally struct {
+	t      *testing.T
+	mu     sync.Mutex
+	counts map[string]int
+}
+
+// compare asks a ticket both ways. Its truth is worked out only if the two differ.
+func (p *panelTally) compare(r *replay, when string, ticket truth.Ticket, truthOf func() (truth.Truth, bool)) error {
+	var both [2]*verdict.Verdict
+	for i, audience := range [...]int{math.MaxInt, 1000} {
+		span := clock.Span{From: ticket.From, To: ticket.To}
+		v, err := query.New(withPanelFrom{r.Rooms, audience}, r.End).Verdict(p.t.Context(), ticket.Room, ticket.Participant, span, query.Options{})
+		if err != nil {
+			return err
+		}
+		both[i] = v
+	}
+	everybody, panel := both[0], both[1]
+	outcome := "the same"
+	switch {
+	case panel.Panel == 0 && panel.Digest != everybody.Digest:
+		return fmt.Errorf("%+v has another digest, and no panel", ticket)
+	case panel.Panel == 0 && panel.Compared > 100:
+		outcome = "everybody was asked"
+	case panel.Panel == 0:
+		outcome = "no witness was needed"
+	case panel.Blame != everybody.Blame:
+		answer, graded := truthOf()
+		outcome = fmt.Sprintf("another blame, %s in place of %s", worth(&answer, graded, panel), worth(&answer, graded, everybody))
+		p.t.Logf("%s, %s: %+v, truly %s %s\n\t%s: %s\n\t%s: %s", when, outcome, ticket, answer.Side, answer.Culprit,
+			everybody.Branch, everybody.Sentence, panel.Branch, panel.Sentence)
+	case panel.Rule != everybody.Rule:
+		outcome = fmt.Sprintf("the same blame, by %s in place of %s", panel.Rule, everybody.Rule)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.counts[when+": "+outcome]++
+	return nil
+}
+
+func worth(answer *truth.Truth, graded bool, v *verdict.Verdict) string {
+	switch {
+	case v.Side == verdict.Inconclusive:
+		return "inconclusive"
+	case !graded:
+		return "ungraded"
+	case right(answer, v):
+		return "right"
+	}
+	return "wrong"
+}
+
+// storm compares a real storm's tickets as they are asked, in steps of 5 s, and once all reports are in.
+func (p *panelTally) storm(seed uint64) error {
+	const seats, length, step = 20_000, 150_000, 5000
+	during := world.Span{From: scenario.DefaultStart + 30_000, To: scenario.DefaultStart + length}
+	m, err := mix.New(mix.Config{Seed: seed, Start: scenario.DefaultStart, Length: (length + 30_000) * time.Millisecond, Seats: seats, Keynote: seats, Storm: during})
+	if err != nil {
+		return err
+	}
+	r, complaints := replayOf(m), m.Room(0).Complaints(300)
+	ask := func(when string, now int64, complaints []mix.Complaint) error {
+		return cmp.Or(r.untilInParallel(now), inParallel(len(complaints), func(n int) error {
+			ticket := complaints[n].AsOf(min(now, complaints[n].Due))
+			return p.compare(r, when, ticket.Ticket, ticket.Truth)
+		}))
+	}
+	for _, now := range []int64{during.From + 20_000, during.From + 45_000, during.From + 70_000} {
+		due := slices.DeleteFunc(slices.Clone(complaints), func(c mix.Complaint) bool { return c.Due > now || c.Due <= now-2*step })
+		if err := ask("storm, at once", now, due); err != nil {
+			return err
+		}
+	}
+	return ask("storm", math.MaxInt64, complaints)
+}
+
+// wide compares the tickets on a keynote whose relays other rooms share.
+func (p *panelTally) wide(seed uint64) error {
+	const length = 150_000
+	m, err := mix.New(mix.Config{Seed: seed, Start: scenario.DefaultStart, Length: length * time.Millisecond, Seats: 11_000, Keynote: 9000, Wide: true, Relays: 6})
+	if err != nil {
+		return err
+	}
+	r := replayOf(m)
+	return cmp.Or(r.untilInParallel(math.MaxInt64), inParallel(800, func(n int) error {
+		ticket := m.Ticket(int64(n), world.Span{To: scenario.DefaultStart + length})
+		if ticket.In() != m.Room(0) {
+			return nil
+		}
+		return p.compare(r, "wide", ticket.Ticket, ticket.Truth)
+	}))
+}
+
+// kinds compares the tickets on some kinds of fault in a keynote. Neighbouring seeds take different kinds.
+func (p *panelTally) kinds(seed uint64) error {
+	const atOnce, size = 4, 5999
+	for i := range uint64(atOnce) {
+		kind := scenario.AllKinds[(seed*atOnce+i)%uint64(len(scenario.AllKinds))]
+		room := kind.Build(seed, scenario.Options{Size: size})
+		r := newReplay(room, offline.Options{})
+		err := cmp.Or(r.untilInParallel(math.MaxInt64), inParallel(len(room.Cases), func(n int) error {
+			c := &room.Cases[n]
+			return p.compare(r, "kinds", c.Ticket, func() (truth.Truth, bool) { return c.Truth, true })
+		}))
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// TestThePanelGivesEverybodysBlame prints the figures of journal/panel.md, if it is given -panel-seeds.
+func TestThePanelGivesEverybodysBlame(t *testing.T) {
+	p := &panelTally{t: t, counts: map[string]int{}}
+	rooms := map[string]func(uint64) error{"storm": p.storm, "wide": p.wide, "kinds": p.kinds}
+	for seed := *panelSeed; seed < *panelSeed+*panelSeeds; seed++ {
+		for name := range strings.FieldsSeq(*panelRooms) {
+			began := time.Now()
+			if err := rooms[name](seed); err != nil {
+				t.Fatalf("%s, seed %d: %v", name, seed, err)
+			}
+			t.Log(name, seed, time.Since(began))
+		}
+	}
+	for _, outcome := range slices.Sorted(maps.Keys(p.counts)) {
+		t.Logf("%6d %s", p.counts[outcome], outcome)
+	}
+}
