@@ -89,7 +89,10 @@ func register(replicas []*replica, room string, s report.Session) (command.Addre
 	result, err := home.control(command.KindAssign, &command.Assign{Room: room, Sessions: sessions, Now: s.JoinedAt, LaneSize: placement.DefaultLaneSize})
 	if err == nil && result.Places[0].Number > 0 {
 		name := command.LaneName{Room: room, Home: result.Room.Home, Number: result.Places[0].Number}
-		result, err = replicas[(homeOf(room)+name.Number)%shards].control(command.KindRegister, &command.Register{Lane: name, Sessions: sessions, Now: s.JoinedAt})
+		if result.Room.Runs == nil {
+			result.Room.Runs = []command.Run{{Shard: home.id, Among: shards}}
+		}
+		result, err = replicas[result.Room.ShardOf(name.Number)].control(command.KindRegister, &command.Register{Lane: name, Sessions: sessions, Now: s.JoinedAt})
 	}
 	if err != nil {
 		return command.Address{}, err

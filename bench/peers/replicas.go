@@ -209,6 +209,9 @@ func (r *replicas) lane(room string, number int) (id int, name command.LaneName)
 	if number > 0 {
 		name.Home = r.rooms[room].Home
 	}
+	if info := r.rooms[room]; info.Runs != nil {
+		return int(info.ShardOf(number)), name
+	}
 	return int((xxhash.Sum64String(room)%uint64(len(r.shards)) + uint64(number)) % uint64(len(r.shards))), name
 }
 

@@ -34,7 +34,9 @@ type room struct {
 func (r *replicas) Open(_ context.Context, id string) (query.Room, error) {
 	home, _ := r.lane(id, 0)
 	info, err := r.shards[home].Room(id)
-	info.Runs = []command.Run{{Shard: uint32(home), Among: len(r.shards)}}
+	if info.Runs == nil {
+		info.Runs = []command.Run{{Shard: uint32(home), Among: len(r.shards)}}
+	}
 	return &room{replicas: r, id: id, info: info}, err
 }
 

@@ -11,7 +11,6 @@ import (
 	"example.com/freezeframe/internal/lane/panel"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lane/window"
-	"example.com/freezeframe/report"
 )
 
 // In a large room a verdict compares only the panel, so that its cost does not grow with the room. The rules are not told.
@@ -86,22 +85,23 @@ func reportedIn(accounts scan.Accounts, span clock.Span) (part clock.Span) {
 	for i := range accounts {
 		for _, row := range accounts[i].Rows {
 			if span.Contains(row.At.End) {
-				part = part.Cover(clock.Instant(row.At.End).Widen(report.DefaultDur, 0))
+				part = part.Cover(clock.Instant(row.At.End))
 			}
 		}
 	}
 	if part.Empty() {
 		return span
 	}
-	return part.Intersect(span)
+	return part
 }
 
-func perSecond(reports int, in clock.Span) int { return int(int64(reports) * 1000 / in.Length()) }
+// perSecond counts a second that is begun as a whole one, so that it is no more than the sessions that report once a second.
+func perSecond(reports int, in clock.Span) int { return reports / int((in.Length()+999)/1000) }
 
 func onlyWatches(accounts scan.Accounts) bool {
 	for i := range accounts {
 		for _, row := range accounts[i].Rows {
-			if len(row.Layout.Shape.Sent) > 0 || accounts[i].Session.Role != report.Viewer {
+			if len(row.Layout.Shape.Sent) > 0 || panel.OnStage(accounts[i].Session.Role) {
 				return false
 			}
 		}
@@ -112,7 +112,7 @@ func onlyWatches(accounts scan.Accounts) bool {
 // audienceOver reports whether more than so many reported in an average second of the span, or else of a part of it.
 // A span can reach back to before the room filled, or on into the future. Only then does this take a round.
 func (h *hearing) audienceOver(ctx context.Context, least int, part clock.Span) (bool, error) {
-	if h.audience() > least {
+	if perSecond(h.first.Coverage.Reports, h.span) > least {
 		return true, nil
 	}
 	answer, err := h.ask(ctx, &scan.Question{Coverage: &scan.CoverageQuestion{Ends: part}})

@@ -3,20 +3,179 @@ package query
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/text/language"
 	"golang.org/x/text/message"
 
+	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/panel"
+	"example.com/freezeframe/internal/lib/panics"
 )
 
+// A verdict of the panel on a shared fault also says how many that fault hit in the whole room. To count them costs as much as
+// hundreds of tickets, so it is done once the reports are in, apart from any ticket, and kept for all of them. Until then it is an estimate.
+//
+// A sender's incident has that count already. A relay's is over all its rooms, so the room's part is counted as an incident's would be.
+
+const (
+	// keptCounts is far more slices with a shared fault than large rooms are asked about at once.
+	keptCounts = 1024
+	// A count that may have changed is made again after recountAfter, and any other after countLife, as reports can come late.
+	recountAfter, countLife = 15 * time.Second, 10 * time.Minute
+	// countTakes at most, and the ticket that starts it waits for countWait of that.
+	countTakes, countWait = 20 * time.Second, 500 * time.Millisecond
+)
+
+// tellOfPanel says in a verdict that it rests on the panel, if it does.
 func (d *Service) tellOfPanel(ctx context.Context, h *hearing, v *verdict.Verdict) {
 	if h.panel != panelCompared {
 		return
 	}
 	v.Panel = panel.OneIn
-	_, _, _, _, _, _ = fmt.Sprint, strings.Cut, time.Now, language.English, message.NewPrinter, ctx
+	clause := fmt.Sprintf("in a panel of one viewer in %d", panel.OneIn)
+	if v.Side == verdict.Sender || v.Side == verdict.Relay {
+		v.Everybody = d.everybody(ctx, h, v)
+		if all := v.Everybody; all.Status != verdict.Provisional {
+			clause += message.NewPrinter(language.English).Sprintf("; %d of %d were hit in the whole room", all.Affected, all.Compared)
+		}
+	}
+	v.Sentence = fmt.Sprintf("%s (%s).", strings.TrimSuffix(v.Sentence, "."), clause)
+}
+
+func (d *Service) everybody(ctx context.Context, h *hearing, v *verdict.Verdict) *verdict.Everybody {
+	// Viewers date a fault a little differently, and should all get one count.
+	start := v.Start
+	if first := incident.StartOf(v.Incident); first.Widen(incident.LullMs, incident.LullMs).Contains(start) {
+		start = first.From
+	}
+	key := countKey{Case: incident.Case{Subject: incident.Subject{Room: h.id}, Slice: start / incident.SliceMs}}
+	if v.Side == verdict.Sender {
+		key.incident = v.Incident
+	}
+	if h.first.Watermark >= key.Span().To+incident.LullMs+readsAfter {
+		counted := d.counts.get(ctx, key, h.first.Late > 0, d.countFaults)
+		if fault := counted.behind(v); fault != nil {
+			return &verdict.Everybody{Affected: fault.Affected, Compared: fault.Compared, Status: counted.status}
+		}
+	}
+	return &verdict.Everybody{Affected: v.Affected * panel.OneIn, Compared: v.Compared * panel.OneIn, Status: verdict.Provisional}
+}
+
+// countKey names a room's slice, or else a sender's incident that starts in it or before.
+type countKey struct {
+	incident.Case
+	incident string
+}
+
+// faultCounts has a room's shared faults, with nothing but their blame, time and counts.
+type faultCounts struct {
+	faults []verdict.Shared
+	status verdict.Status
+}
+
+// behind returns the fault that has a verdict's culprit and the most of its time, or nil.
+func (c *faultCounts) behind(v *verdict.Verdict) (found *verdict.Shared) {
+	var most int64
+	for i, f := range c.faults {
+		// A picture freezes a moment after its cause.
+		shared := clock.Span{From: f.Start, To: f.End}.Widen(1000, 1000).Intersect(clock.Span{From: v.Start, To: v.End}).Length()
+		if f.Side == v.Side && f.Culprit == v.Culprit && shared > most {
+			found, most = &c.faults[i], shared
+		}
+	}
+	return found
+}
+
+func (d *Service) countFaults(ctx context.Context, key countKey) (counted faultCounts, err error) {
+	defer panics.Panic("the count of a fault", &err)
+	if key.incident != "" {
+		found, err := d.incidents.IncidentsAt(ctx, key.Subject, incident.StartOf(key.incident))
+		at := slices.IndexFunc(found, func(i incident.Incident) bool { return i.ID == key.incident && i.Status != verdict.Provisional })
+		if at < 0 {
+			return faultCounts{status: verdict.Provisional}, err
+		}
+		i := &found[at]
+		return faultCounts{[]verdict.Shared{{Blame: i.Blame, Start: i.Start, End: i.End, Affected: i.Affected, Compared: i.Compared}}, i.Status}, err
+	}
+	q := &inquest{Service: d, mayClose: true, status: verdict.Final}
+	episodes, _, _, err := q.sharedIn(ctx, key.Case)
+	for _, e := range episodes {
+		counted.faults = append(counted.faults, verdict.Shared{Blame: e.Blame, Start: e.Start, End: e.End, Affected: e.Affected, Compared: e.Compared})
+	}
+	counted.status = q.status
+	return counted, err
+}
+
+// countMemo keeps the counts of a process, and makes each in one goroutine at a time.
+type countMemo struct {
+	mu   sync.Mutex
+	kept *lru.Cache[countKey, *keptCount]
+}
+
+type keptCount struct {
+	// latest has no status until a count has succeeded.
+	latest faultCounts
+	began  time.Time
+	// done is closed as the latest attempt ends.
+	done chan struct{}
+}
+
+// get returns what is known, and starts a count if one is due. Revised says that reports on that time have come late.
+func (m *countMemo) get(ctx context.Context, key countKey, revised bool, count func(context.Context, countKey) (faultCounts, error)) faultCounts {
+	kept, done, started := m.startIfDue(key, revised, count)
+	var patience <-chan time.Time
+	// Whoever has no deadline, as diagnose has none, waits for as long as it takes.
+	if _, hurried := ctx.Deadline(); hurried && started {
+		patience = time.After(countWait)
+	} else if hurried {
+		patience = time.After(0)
+	}
+	select {
+	case <-done:
+	case <-patience:
+	case <-ctx.Done():
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return kept.latest
+}
+
+func (m *countMemo) startIfDue(key countKey, revised bool, count func(context.Context, countKey) (faultCounts, error)) (_ *keptCount, done <-chan struct{}, started bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.kept == nil {
+		m.kept, _ = lru.New[countKey, *keptCount](keptCounts) // fails only for a size of zero
+	}
+	kept, known := m.kept.Get(key)
+	if !known {
+		kept = new(keptCount)
+		m.kept.Add(key, kept)
+	}
+	life := recountAfter
+	if kept.latest.status == verdict.Final && !revised {
+		life = countLife
+	}
+	if known && time.Since(kept.began) < life {
+		return kept, kept.done, false
+	}
+	ended := make(chan struct{})
+	kept.began, kept.done = time.Now(), ended
+	go func() {
+		defer close(ended)
+		ctx, cancel := context.WithTimeout(context.Background(), countTakes)
+		defer cancel()
+		if counted, err := count(ctx, key); err == nil {
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			kept.latest = counted
+		}
+	}()
+	return kept, ended, true
 }

@@ -44,6 +44,7 @@ type Service struct {
 	stages    *lru.Cache[string, []string]
 	listings  *lru.Cache[string, listingGuess]
 	timelines sharing[timelineKey, timeline.Timeline]
+	counts    countMemo
 }
 
 // New returns a query service. Now is what "yesterday" and "5 minutes ago" count from.

@@ -32,6 +32,8 @@ const urgentBytes = 32 << 10
 type Router struct {
 	// NeedsEdges, if set before the first use, tells a backup whether clients come through edges.
 	NeedsEdges func() bool
+	// SmallPanelFrom, if set before the first use, takes the place of panel.From. It is for tests, whose every router must have the same.
+	SmallPanelFrom int
 
 	cluster  *dispatch.Client
 	peers    *rpc.Client

@@ -9,6 +9,7 @@ import (
 	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/cluster/skew"
+	"example.com/freezeframe/internal/lane/panel"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/caller"
 	"example.com/freezeframe/internal/lib/sleep"
@@ -26,7 +27,7 @@ var errCallerGone = apierr.New(apierr.Unavailable, "the room's shards did not ta
 // newAssign returns the command for a registration whose caller has been seen waiting since the time was read.
 // An erasure that begins once the caller has given up is then dated after its NotBefore, whichever clock dates it.
 func (r *Router) newAssign(room string, sessions []report.Session, now int64) command.Assign {
-	return command.Assign{Room: room, Sessions: sessions, Now: now, NotBefore: max(0, now-clockDoubt), LaneSize: r.laneSize}
+	return command.Assign{Room: room, Sessions: sessions, Now: now, NotBefore: max(0, now-clockDoubt), LaneSize: r.laneSize, PanelFrom: r.SmallPanelFrom}
 }
 
 // Register adds valid sessions to a room, and returns where each one's reports go. It is safe to repeat.
@@ -113,6 +114,10 @@ func (r *Router) place(ctx context.Context, c *command.Assign, assigned *command
 	}
 	byLane := map[int][]int{}
 	for i, place := range assigned.Places {
+		if !assigned.Room.MayHavePanel(place.Number) && panel.OnStage(sessions[i].Role) {
+			// The home first heard of it as a viewer. That must stand, even if only a repeat with another role reaches the lane.
+			sessions[i].Role = report.Viewer
+		}
 		if place.Number == 0 {
 			placed(i, place.Address, nil)
 		} else {

@@ -63,7 +63,17 @@ func (m *room) censusFor(q *scan.Question) *census {
 }
 
 // panelLanes returns the lanes of a room's panel, if a question's windows are those of the panel only.
-func panelLanes(*command.Room, *scan.Question) (numbers []int, only bool) { return nil, false }
+func panelLanes(info *command.Room, q *scan.Question) (numbers []int, only bool) {
+	if !q.Panel || len(info.Panel) == 0 {
+		return nil, false
+	}
+	for number := range info.Numbers(0) {
+		if info.MayHavePanel(number) {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers, true
+}
 
 // scope returns, in order, the lanes that a question must go to, or nil for all. The home lane is always among them, as it
 // knows whether the room has been erased.

@@ -29,6 +29,9 @@ type head struct {
 	// Among has, by number, the command.Run.Among of those of the Placed lanes that others follow.
 	Placed []placedLane `cbor:",omitempty"`
 	Among  map[int]int  `cbor:",omitempty"`
+	// Panel is as in a command.Room. The last of those lanes has been given PanelSeats sessions, which the Overflow leaves out.
+	Panel      []int `cbor:",omitempty"`
+	PanelSeats int   `cbor:",omitempty"`
 	// Keyed says that the overflow is in the directory, and not in the pages of a release before 4.0.0.
 	Keyed bool `cbor:",omitempty"`
 

@@ -7,6 +7,8 @@ import (
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/cluster/shard/eraser"
+	"example.com/freezeframe/internal/lane/panel"
+	"example.com/freezeframe/report"
 )
 
 // Nothing moves when shards are added. A room stays on the shard that made it, and two rules send new load to the new shards.
@@ -85,10 +87,7 @@ func (s *Shard) passesOn(room string) (bool, error) {
 
 // room describes the room of a home lane, under the lane's lock.
 func (s *Shard) room(home *held) command.Room {
-	room := command.Room{Home: s.homeID(home), Lanes: 1, Retired: home.head.Retired, Kept: home.head.Kept, Watermark: home.lane.Watermark(home.timeAt(s.LogTime())), NamesErased: home.head.NamesErased}
-	if home.head.Overflow > 0 {
-		room.Lanes += home.head.laneAt(home.head.Overflow - 1)
-	}
+	room := command.Room{Home: s.homeID(home), Lanes: home.head.lanes(), Retired: home.head.Retired, Kept: home.head.Kept, Panel: home.head.Panel, Watermark: home.lane.Watermark(home.timeAt(s.LogTime())), NamesErased: home.head.NamesErased}
 	if s.wasAdded() || len(home.head.Placed) > 0 {
 		room.Runs = s.runs(&home.head)
 	}
@@ -120,6 +119,14 @@ func (s *Shard) runs(home *head) []command.Run {
 	return runs
 }
 
+// lanes is one more than the highest number that a lane of the room has been given.
+func (h *head) lanes() int {
+	if h.Overflow == 0 {
+		return 1
+	}
+	return 1 + h.laneAt(h.Overflow-1)
+}
+
 // laneAt returns the lane of a place in the overflow.
 func (h *head) laneAt(place int) int {
 	for _, placed := range slices.Backward(h.Placed) {
@@ -137,18 +144,21 @@ func (s *Shard) homeTakes(home *held, sessions int) bool {
 }
 
 // number returns a session's lane, and chooses one for a new session. It never changes, so dedup stays within a lane.
-func (s *Shard) number(a *assignment, session string, joinedAt int64) int {
+func (s *Shard) number(a *assignment, c *command.Assign, session *report.Session, joinedAt int64) int {
 	home := a.home
-	if number, known := a.known(session); known {
+	if number, known := a.known(session.ID); known {
 		return number
 	}
 	if s.homeTakes(home, 1) {
 		return 0
 	}
-	s.openLaneIfDue(&home.head, joinedAt)
-	number := home.head.laneAt(home.head.Overflow)
-	a.add(session, number)
-	home.head.Overflow++
+	number := s.panelLane(home, c, panel.Has(session.ID, session.Role))
+	if number == 0 {
+		s.openLaneIfDue(&home.head, joinedAt)
+		number = home.head.laneAt(home.head.Overflow)
+		home.head.Overflow++
+	}
+	a.add(session.ID, number)
 	home.partOfRoom.Store(true)
 	return number
 }
@@ -165,14 +175,12 @@ func (s *Shard) openLaneIfDue(home *head, joinedAt int64) {
 	if known.RoomShards == 0 || shards == known.FoundingShards && !restored && len(home.Placed) == 0 {
 		return
 	}
-	lanes, full, openedFor := 1, home.Overflow%home.LaneSize == 0, s.id
-	if home.Overflow > 0 {
-		lanes += home.laneAt(home.Overflow - 1)
-	}
+	lanes, full, openedFor := home.lanes(), home.Overflow%home.LaneSize == 0, s.id
 	goesRound := false
 	if n := len(home.Placed); n > 0 {
 		last := home.Placed[n-1]
 		full, openedFor, goesRound = (home.Overflow-last.First)%home.LaneSize == 0, last.Latest, home.Among[last.Number] == shards
+		full = full || slices.Contains(home.Panel, last.Number)
 	}
 	latest := s.latestHome(home.Name.Room)
 	if restored {

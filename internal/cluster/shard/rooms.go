@@ -66,7 +66,7 @@ func (s *Shard) assign(c *command.Assign) (command.Result, error) {
 	s.noteResumed(now)
 	for _, session := range c.Sessions {
 		_, known := a.known(session.ID)
-		place := command.Place{Number: s.number(a, session.ID, cmp.Or(session.JoinedAt, now))}
+		place := command.Place{Number: s.number(a, c, &session, cmp.Or(session.JoinedAt, now))}
 		if !known {
 			home.head.LatestJoin = max(home.head.LatestJoin, cmp.Or(session.JoinedAt, now))
 		}

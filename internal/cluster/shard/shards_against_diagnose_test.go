@@ -37,6 +37,8 @@ type drawn struct {
 
 	shards, laneSize int
 	lateness         int64
+	// panelFrom, if set, takes the place of panel.From.
+	panelFrom int
 }
 
 func drawScenario(t *testing.T, seed uint64) *drawn {
@@ -49,6 +51,12 @@ func drawScenario(t *testing.T, seed uint64) *drawn {
 			people += len(room.People)
 		}
 	}
+	return d.store(t, sc)
+}
+
+// store draws the mutations of a scenario, its tickets and a way to store it.
+func (d *drawn) store(t *testing.T, sc *scenario.Scenario) *drawn {
+	t.Helper()
 	chance := oneOf(d.Rand, 0, 0.003, 0.03, 0.1, 0.3)
 	d.event, d.lateness, d.shards, d.laneSize = sc.Event, oneOf[int64](d.Rand, 3000, 20_000, 120_000), 1+d.IntN(3), oneOf(d.Rand, 1, 2, 5, 30, 130, 8192)
 	d.laneSize = max(d.laneSize, len(sc.People)/50)
@@ -105,45 +113,52 @@ type comparison struct {
 	erased   map[string]bool
 	// A shard is sealed, and restarted, at one in so many ticks.
 	sealEvery, restartEvery int
+	// ofPanel counts the shards' verdicts that rested on one.
+	ofPanel int
 }
 
 func TestShardsAnswerAsDiagnoseDoesOnMutatedRooms(t *testing.T) {
 	t.Parallel()
 	eachDraw(t, func(t *testing.T, seed uint64) {
 		t.Parallel()
-		d := drawScenario(t, seed)
-		c := &comparison{
-			T: t, drawn: d, rig: newRig(d.shards, d.laneSize, d.begins(), d.lateness, 1<<32),
-			recorded: offline.New(offline.Options{}), finals: map[drawnTicket]string{}, erased: map[string]bool{},
-			sealEvery: oneOf(d.Rand, 3, 20, 60, 100_000), restartEvery: oneOf(d.Rand, 50, 300, 100_000),
-		}
-		defer c.rig.close()
-		addresses := map[*report.Session]command.Address{}
-		for _, a := range d.arrivals {
-			c.runTo(a.at)
-			a.addTo(c.recorded)
-			if a.report == nil {
-				addresses[a.session] = c.rig.register(a.room, *a.session)
-			} else {
-				c.rig.send(addresses[a.session], a.report)
-			}
-		}
-		c.runTo(c.rig.now + d.lateness + 100_000)
-		for _, k := range d.tickets {
-			c.compareVerdicts(k)
-		}
-		c.compareViews(d.tickets[0])
-		for _, room := range d.rooms[1:min(len(d.rooms), 1+oneOf(d.Rand, 0, 12))] {
-			c.rig.erase(room)
-			c.erased[room] = true
-			for _, k := range d.tickets {
-				_, _ = c.ask(k)
-			}
-		}
-		for _, k := range d.tickets[:3] {
-			c.compareExport(k)
-		}
+		drawScenario(t, seed).compare(t)
 	})
+}
+
+func (d *drawn) compare(t *testing.T) *comparison {
+	c := &comparison{
+		T: t, drawn: d, rig: newRig(d.shards, d.laneSize, d.begins(), d.lateness, 1<<32),
+		recorded: offline.New(offline.Options{}), finals: map[drawnTicket]string{}, erased: map[string]bool{},
+		sealEvery: oneOf(d.Rand, 3, 20, 60, 100_000), restartEvery: oneOf(d.Rand, 50, 300, 100_000),
+	}
+	defer c.rig.close()
+	c.rig.panelFrom = d.panelFrom
+	addresses := map[*report.Session]command.Address{}
+	for _, a := range d.arrivals {
+		c.runTo(a.at)
+		a.addTo(c.recorded)
+		if a.report == nil {
+			addresses[a.session] = c.rig.register(a.room, *a.session)
+		} else {
+			c.rig.send(addresses[a.session], a.report)
+		}
+	}
+	c.runTo(c.rig.now + d.lateness + 100_000)
+	for _, k := range d.tickets {
+		c.compareVerdicts(k)
+	}
+	c.compareViews(d.tickets[0])
+	for _, room := range d.rooms[1:min(len(d.rooms), 1+oneOf(d.Rand, 0, 12))] {
+		c.rig.erase(room)
+		c.erased[room] = true
+		for _, k := range d.tickets {
+			_, _ = c.ask(k)
+		}
+	}
+	for _, k := range d.tickets[:3] {
+		c.compareExport(k)
+	}
+	return c
 }
 
 // runTo seals, restarts and asks on the way. It asks a ticket most often while that may be turning final.
@@ -189,6 +204,9 @@ func (c *comparison) ask(k drawnTicket) (*verdict.Verdict, error) {
 	case v.Status == verdict.Final:
 		c.finals[k] = v.Digest
 	}
+	if v.Panel != 0 {
+		c.ofPanel++
+	}
 	var affected, compared int
 	for i, w := range v.Witnesses {
 		if i > 0 && v.Witnesses[i-1].Session >= w.Session {
@@ -207,13 +225,15 @@ func (c *comparison) ask(k drawnTicket) (*verdict.Verdict, error) {
 	return v, nil
 }
 
-func (c *comparison) diagnose() *query.Service { return query.New(c.recorded, c.rig.clock) }
+func (c *comparison) diagnose() *query.Service {
+	return query.New(panelled{c.recorded, c.rig}, c.rig.clock)
+}
 
 func (c *comparison) compareVerdicts(k drawnTicket) {
 	want := func() (any, error) {
 		return c.diagnose().Verdict(c.Context(), k.room, k.who, k.span, query.Options{AllWitnesses: true})
 	}
-	c.same(k, func() (any, error) { return c.ask(k) }, want, "sentence")
+	c.same(k, func() (any, error) { return c.ask(k) }, want, "sentence", "everybody")
 }
 
 func (c *comparison) compareViews(k drawnTicket) {
@@ -296,5 +316,5 @@ func (c *comparison) compareExport(k drawnTicket) {
 			return v.Digest, nil
 		}
 	}
-	c.same(k, digest(r.service()), digest(exported.Service()))
+	c.same(k, digest(r.service()), digest(query.New(panelled{exported, r}, exported.End)))
 }

@@ -22,5 +22,8 @@ const (
 // Has reports whether a session is in its room's panel: it is a host's or a speaker's, or the XXH64 of its id
 // is among the lowest of all. A smaller panel would so be a part of this one, and would find its sessions in the same lanes.
 func Has(session string, role report.Role) bool {
-	return role == report.Host || role == report.Speaker || xxhash.Sum64String(session) <= math.MaxUint64/OneIn
+	return OnStage(role) || xxhash.Sum64String(session) <= math.MaxUint64/OneIn
 }
+
+// OnStage reports whether a role is in the panel whatever the session's id.
+func OnStage(role report.Role) bool { return role == report.Host || role == report.Speaker }

@@ -18,6 +18,6 @@ func (q *Question) Accounted() []string {
 func (q *Question) OnlyAccountsAndWindows() bool {
 	rest := *q
 	rest.Accounts, rest.Projected, rest.Whole, rest.Sessions = nil, false, "", nil
-	rest.Windows, rest.Late = nil, nil
+	rest.Windows, rest.Panel, rest.Late = nil, false, nil
 	return reflect.ValueOf(&rest).Elem().IsZero()
 }

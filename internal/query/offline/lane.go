@@ -173,7 +173,9 @@ func (l *lane) Counts(clock.Span, summary.Detail) ([]*summary.Counts, error) {
 
 func (l *lane) Windows(*summary.Need) ([]*summary.Set, error) { return []*summary.Set{l.windows}, nil }
 
-func (l *lane) PanelWindows(clock.Span) ([]*summary.Set, error) { return []*summary.Set{l.panel()}, nil }
+func (l *lane) PanelWindows(clock.Span) ([]*summary.Set, error) {
+	return []*summary.Set{l.panel()}, nil
+}
 
 func (l *lane) sumUpPanel() *summary.Set {
 	set := summary.NewSet()

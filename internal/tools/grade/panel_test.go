@@ -41,6 +41,8 @@ type panelTally struct {
 	t      *testing.T
 	mu     sync.Mutex
 	counts map[string]int
+	// shown has the kinds of difference in this room of which an example has been logged.
+	shown sync.Map
 }
 
 // compare asks a ticket both ways. Its truth is worked out only if the two differ.
@@ -66,8 +68,9 @@ func (p *panelTally) compare(r *replay, when string, ticket truth.Ticket, truthO
 	case panel.Blame != everybody.Blame:
 		answer, graded := truthOf()
 		outcome = fmt.Sprintf("another blame, %s in place of %s", worth(&answer, graded, panel), worth(&answer, graded, everybody))
-		p.t.Logf("%s, %s: %+v, truly %s %s\n\t%s: %s\n\t%s: %s", when, outcome, ticket, answer.Side, answer.Culprit,
-			everybody.Branch, everybody.Sentence, panel.Branch, panel.Sentence)
+		if _, shown := p.shown.LoadOrStore(everybody.Branch+panel.Branch, true); !shown {
+			p.t.Logf("%s, %s: %+v, truly %s\n\t%s: %s\n\t%s: %s", when, outcome, ticket, answer.Side, everybody.Branch, everybody.Sentence, panel.Branch, panel.Sentence)
+		}
 	case panel.Rule != everybody.Rule:
 		outcome = fmt.Sprintf("the same blame, by %s in place of %s", panel.Rule, everybody.Rule)
 	}
@@ -150,11 +153,15 @@ func (p *panelTally) kinds(seed uint64) error {
 
 // TestThePanelGivesEverybodysBlame prints the figures of journal/panel.md, if it is given -panel-seeds.
 func TestThePanelGivesEverybodysBlame(t *testing.T) {
+	if *panelSeeds == 0 {
+		t.Skip("it takes a minute for each seed; give -panel-seeds")
+	}
 	p := &panelTally{t: t, counts: map[string]int{}}
 	rooms := map[string]func(uint64) error{"storm": p.storm, "wide": p.wide, "kinds": p.kinds}
 	for seed := *panelSeed; seed < *panelSeed+*panelSeeds; seed++ {
 		for name := range strings.FieldsSeq(*panelRooms) {
 			began := time.Now()
+			p.shown.Clear()
 			if err := rooms[name](seed); err != nil {
 				t.Fatalf("%s, seed %d: %v", name, seed, err)
 			}

@@ -24,6 +24,8 @@ type Assign struct {
 	NotBefore int64 `cbor:",omitempty"`
 	// Reload, if it is the time of the room's last erasure, has the sessions from before that stored again.
 	Reload int64 `cbor:",omitempty"`
+	// PanelFrom, if set, takes the place of panel.From. Only tests set it.
+	PanelFrom int `cbor:",omitempty"`
 }
 
 // KindAssigns is the kind of Assigns.

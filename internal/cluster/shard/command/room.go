@@ -17,6 +17,8 @@ type Room struct {
 	Kept    []int `cbor:",omitempty"`
 	// Runs says which shard each lane is on. Without it, lane k is k founding shards on from the one that the room's id hashes to.
 	Runs []Run `cbor:",omitempty"`
+	// Panel lists, in order, the lanes that are for the room's panel. Some may have retired.
+	Panel []int `cbor:",omitempty"`
 	// NamesErased counts the erasures of names that have ended.
 	NamesErased int64 `cbor:",omitempty"`
 }
@@ -58,6 +60,12 @@ func (r *Room) Numbers(from int) iter.Seq[int] {
 // Has reports whether a lane is part of the room.
 func (r *Room) Has(number int) bool {
 	return number < r.Lanes && (number == 0 || number > r.Retired || slices.Contains(r.Kept, number))
+}
+
+// MayHavePanel reports whether a lane is one of the panel's, or is from before the room set that apart.
+func (r *Room) MayHavePanel(number int) bool {
+	before, is := slices.BinarySearch(r.Panel, number)
+	return is || before == 0
 }
 
 // Shards lists the shards of the lanes from a number on, each once. The room must have Runs.
