@@ -206,4 +206,5 @@ Their figures cannot be measured again on the very same code.
 - [Digests in a room of over 100,000](digests-in-a-large-room.md).
 - [real-storm](real-storm.md): The benchmark's real storm, with viewers who all differ and callers who poll.
 - [where-the-time-goes](where-the-time-goes.md): The main job's time beside the hardware's limit, and what stands in the way.
+- [panel](panel.md): A large room's verdicts compare one viewer in 32, and why not one exact merged view.
 - [rules-7](rules-7.md): Rules 7 against rules 6 and 5, on the same rooms.

@@ -1372,6 +1372,12 @@ components:
               type: object
               required: [reports, expected, missing_sessions]
               properties: {reports: {type: integer}, expected: {type: integer}, missing_sessions: {type: integer}}
+            panel: {type: integer, description: "Set if only one viewer in so many was compared, as in a room of over 65,536. `affected`, `compared` and `witnesses` are then the panel's."}
+            everybody:
+              description: With `panel`, whom a sender's or a relay's fault hit in the whole room. It is an estimate while it is provisional, and is not in the digest.
+              type: object
+              required: [affected, compared, status]
+              properties: {affected: {type: integer}, compared: {type: integer}, status: {type: string, enum: [provisional, final, revised]}}
             late: {type: integer, description: The reports and sessions for this time that were saved behind the watermark.}
             waiting:
               description: What keeps the verdict provisional. The watermark has to pass `until`, and `sessions` is how many owe reports before then. `people` has the first five, with the complainant, hosts and speakers first.
