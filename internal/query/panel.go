@@ -63,7 +63,7 @@ func (d *Service) onPanelIfLarge(ctx context.Context, h *hearing, judge func() (
 		return judge()
 	}
 	everybody, narrowed := *h, *h.subject
-	room := &panelRoom{Room: h.room, ready: ready, judging: true}
+	room := &panelRoom{Room: h.room, ready: ready, judging: true, use: &h.panel}
 	room.convene = sync.OnceValues(func() (*guests, error) {
 		if large, err := everybody.audienceOver(ctx, from, attended); !large {
 			return nil, err
@@ -73,10 +73,10 @@ func (d *Service) onPanelIfLarge(ctx context.Context, h *hearing, judge func() (
 	narrowed.room, h.subject = room, &narrowed
 	v, err := judge()
 	if errors.Is(err, errThinPanel) {
-		h.subject = everybody.subject
+		h.subject, h.panel = everybody.subject, noPanel
 		return judge()
 	}
-	room.judging, h.panel = false, room.use
+	room.judging = false
 	return v, err
 }
 
@@ -127,11 +127,13 @@ type panelRoom struct {
 	ready   bool
 	// judging says that the finding is still to be made. What is asked later must not decide on whom it rests.
 	judging bool
-	use     panelUse
+	use     *panelUse
 }
 
 func (p *panelRoom) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error) {
-	if q.Windows == nil {
+	// A sample of the witnesses lies in the panel's lanes, which spares the others that question too.
+	ofWitnesses := q.Windows != nil || q.Sessions != nil && *p.use == panelCompared
+	if !ofWitnesses {
 		return p.Room.Ask(ctx, q)
 	}
 	guests, err := p.convene()
@@ -141,10 +143,12 @@ func (p *panelRoom) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, er
 	case guests == nil:
 		return p.Room.Ask(ctx, q)
 	case !p.ready:
-		p.note(panelPutOff)
+		if p.judging {
+			*p.use = panelPutOff
+		}
 		return p.Room.Ask(ctx, q)
 	}
-	p.note(panelCompared)
+	*p.use = panelCompared
 	narrowed := *q
 	narrowed.Panel = true
 	answer, err := p.Room.Ask(ctx, &narrowed)
@@ -160,12 +164,6 @@ func (p *panelRoom) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, er
 		}
 	}
 	return answer, nil
-}
-
-func (p *panelRoom) note(use panelUse) {
-	if p.judging {
-		p.use = use
-	}
 }
 
 // tooFew reports whether a probe compares witnesses on an episode, and finds too few on its relay.

@@ -8,7 +8,9 @@ import (
 	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/panel"
 	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/report"
 )
 
 // A verdict's first round is a census. It goes to every lane, for the watermark and the coverage, and notes on its way which lanes
@@ -17,6 +19,9 @@ import (
 //
 // A scope is only a short cut, and the answer is the same as from all lanes. A skipped lane counts with the late reports that it had
 // in the census. Any that it has taken since are not read by this verdict, so they cannot make its rounds disagree.
+
+// widestScope is the most lanes that a round asks by itself. On more, as in a room from before panels, it does better in a batch.
+const widestScope = 16
 
 // census is what the later rounds of a verdict need of its first.
 type census struct {
@@ -78,17 +83,18 @@ func panelLanes(info *command.Room, q *scan.Question) (numbers []int, only bool)
 // scope returns, in order, the lanes that a question must go to, or nil for all. The home lane is always among them, as it
 // knows whether the room has been erased.
 func (c *census) scope(info *command.Room, q *scan.Question) []int {
-	panel, ofPanel := panelLanes(info, q)
+	lanes, ofPanel := panelLanes(info, q)
 	// A lane that was at rest in the census may have sessions of another time.
 	sameTime := c.time.Cover(q.Time()) == c.time
 	if !sameTime || !q.OnlyAccountsAndWindows() || q.Windows != nil && !ofPanel {
 		return nil
 	}
-	numbers := append([]int{0}, panel...)
+	numbers := append([]int{0}, lanes...)
 	people := q.Accounted()
 	if ofPanel {
-		// A sample of the audience has been drawn from the panel.
-		people = slices.DeleteFunc(people, func(p string) bool { return q.Sessions[p] != nil })
+		// A sample of the audience has been drawn from the panel. Those who joined that for one verdict may be in any lane.
+		elsewhere := func(session string) bool { return !panel.Has(session, report.Viewer) }
+		people = slices.DeleteFunc(people, func(p string) bool { return q.Sessions[p] != nil && !slices.ContainsFunc(q.Sessions[p], elsewhere) })
 	}
 	for _, person := range people {
 		if !slices.Contains(c.people, person) {
@@ -122,7 +128,7 @@ func (m *room) askScope(ctx context.Context, q *scan.Question) (*scan.Answer, er
 		return nil, nil
 	}
 	numbers := c.scope(&asked, q)
-	if numbers == nil {
+	if numbers == nil || len(numbers) > widestScope {
 		return nil, nil
 	}
 	var shards []uint32
@@ -132,7 +138,7 @@ func (m *room) askScope(ctx context.Context, q *scan.Question) (*scan.Answer, er
 	slices.Sort(shards)
 	request := m.request(q, asked, slices.Compact(shards))
 	request.Only = numbers
-	some, err := m.read(ctx, request)
+	some, err := m.readScope(ctx, request)
 	if err != nil {
 		return nil, err
 	}
