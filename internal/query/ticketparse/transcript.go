@@ -45,7 +45,7 @@ func (m *message) lineEnd(i int) int {
 	return min(i, len(m.tokens))
 }
 
-// speakerAt returns the label that begins at a token: "Ingrid:", "Tom (Support):", "[Tom]", "Tom -", or a line of its own
+// speakerAt returns the label that begins at a token: "Ingrid:", "Tom (Support):", "[Tom]", "Tom -", "Tom replied:", or a line of its own
 // such as "Visitor" or "Tom 09:01".
 func (m *message) speakerAt(first int) extent {
 	for i := first; i < min(first+longestSpeaker, len(m.tokens)); i++ {
@@ -58,6 +58,9 @@ func (m *message) speakerAt(first int) extent {
 		parted := opensLine && goesOn && (follows.pause == dash || strings.ContainsRune(">]", follows.opener))
 		stamped := follows.used && goesOn && anyClock.MatchString(follows.text) && m.lineEnd(i) <= i+3 && m.lineEnd(i) < len(m.tokens)
 		heads := opensLine && !t.signature && (stamped || i == first && isRole && !goesOn)
+		if verb := m.next(i + 1); verb.labels && verb.is(answer, says, errand) {
+			return extent{first, i + 2}
+		}
 		if t.labels || follows.opener == ':' || parted || heads {
 			return extent{first, i + 1}
 		}
@@ -142,6 +145,33 @@ func (m *message) standsApart(name extent, s standing) bool {
 	// "Tom is typing" and "Tom joined the chat" are a chat's notices, unless a pronoun takes them up.
 	notice := s == inProse && m.next(name.end).is(copula, joined) && m.sentenceOf(name).end <= told
 	return notice && m.find(third) == nil
+}
+
+// unmarkedSpeakers returns the first words of the names that are another party's, wherever in the text they stand.
+func (m *message) unmarkedSpeakers() map[string]bool {
+	speakers, opened, spoiled := map[string]bool{}, map[string]int{}, map[string]bool{}
+	for i := range m.tokens {
+		word := m.tokens[i].text
+		// "Your chat with Ingrid Holm" was written to the customer.
+		if strings.HasSuffix(" "+m.prev(i).key, " with") && m.phraseHas(i-1, "your") {
+			speakers[word] = true
+		}
+		// In a text that has lost its lines, a speaker's name and surname stand just before a sentence's first word each time.
+		follows := m.next(i + 2)
+		opened[word]++
+		spoiled[word] = spoiled[word] || !m.oneLine || !m.cased || !properCase(follows.text) || follows.labels
+	}
+	for word, times := range opened {
+		speakers[word] = speakers[word] || times > 1 && !spoiled[word]
+	}
+	return speakers
+}
+
+// phraseHas reports whether a word is among the few that lead up to the token at i.
+func (m *message) phraseHas(i int, key string) bool {
+	const longestLead = 3
+	first := m.phraseStart(i, func(*token) bool { return true })
+	return slices.ContainsFunc(m.tokens[max(first, i-longestLead):i], func(t token) bool { return t.key == key })
 }
 
 // joinsIn reports whether the message opens as "Me too" does. What follows is then somebody else's, however it is quoted.
