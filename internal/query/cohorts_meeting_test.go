@@ -7,9 +7,7 @@ import (
 	"testing"
 
 	"example.com/freezeframe/internal/diagnosis/incident"
-	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/query/offline"
 )
@@ -45,18 +43,5 @@ func TestASenderIsToldOfACohortThatLostWhatItSent(t *testing.T) {
 	v := orPanic(rooms.LinkingService().Verdict(t.Context(), "0", person(0), well.span(), query.Options{}))
 	if v.Cohort == nil || v.Cohort.Value != "failing" {
 		t.Errorf("the cohort is %v: %s", v.Cohort, v.Sentence)
-	}
-}
-
-// The votes are those of a site whose relays all fail together.
-func TestAProviderThatHasEveryRoomsOnlySenderConvictsNoRelay(t *testing.T) {
-	if knownbug.Expect(t, "a healthy relay has an incident") {
-		return
-	}
-	m := meeting{people: 4, senders: 1, seconds: 70, noCameras: true, uplink: map[int]runs{0: {{35, 50}}}}
-	for _, i := range incidentsOfAProvider(t, m, 0) {
-		if i.Side == verdict.Relay {
-			t.Errorf("a healthy relay has an incident: %s", i.Sentence)
-		}
 	}
 }

@@ -98,9 +98,10 @@ type Finding struct {
 // Stirred reports whether anybody in those rooms had trouble that may be the episode's.
 func (f *Finding) Stirred() bool { return f.SinglesOut || f.InStep+f.RoomsHit+f.Alike > 0 }
 
-// Acquitted returns the finding of a relay whose rooms were hit by something that was everywhere. They then say nothing against it.
+// Acquitted returns the finding of a relay whose rooms were hit by something that was everywhere. They then say nothing against it,
+// but for the seconds in which it spared nobody.
 func (f *Finding) Acquitted() *Finding {
-	return &Finding{Standing: Healthy, Result: Result{Rooms: f.Rooms, Compared: f.Compared}}
+	return &Finding{Standing: Healthy, OutrightMs: f.OutrightMs, Result: Result{Rooms: f.Rooms, Compared: f.Compared}}
 }
 
 // Judge answers a question from the tallies of the seconds that it Reads. The ticket's own room must not be among them.

@@ -156,7 +156,7 @@ func (f *facts) nameSharedLine(r result) result {
 var uncontrolledRelay = table{{nil, []row{
 	{"no-control", all{blamedRelayHasNoControl}, either(blamed, rival), ruleNoControl},
 	// A provider that has the sender may have the viewer too, and then takes the whole room.
-	{"other-relays-hit-too-at-both-ends", all{fromOwnReports, everybodyHit, not(gotOtherSenders)}, either(sendersUplink, blamed, viewersDownlink), ruleEchoed},
+	{branchEitherEnd, all{fromOwnReports, everybodyHit, not(gotOtherSenders)}, either(sendersUplink, blamed, viewersDownlink), ruleEchoed},
 	{"other-relays-hit-too", nil, either(rival, blamed), ruleEchoed},
 }}}
 

@@ -73,6 +73,21 @@ func mostGotTheSpeechWhole(f *facts) bool {
 	return plain && whole > troubled+1
 }
 
+// severalGotWhatWasAllLost: the sender is said to have lost nearly everything, and a third of the witnesses show nothing.
+func severalGotWhatWasAllLost(f *facts) bool {
+	whole, troubled := f.wholeAndTroubled()
+	return f.sender.LossPercent >= wholePercent && whole > 1 && votes{whole, troubled}.atLeast(troubledPercent)
+}
+
+// relaysOutageAccountsForLoss: the sender's relay spared nobody for a part of the episode, and the sender lost no more than they sent in that part.
+func relaysOutageAccountsForLoss(f *facts) bool {
+	rooms, episodeMs := f.further.rooms[f.subject(f.sender.Relay)], f.CoreSpan().Length()
+	if rooms == nil || rooms.OutrightMs < firstMomentMs || episodeMs < rooms.OutrightMs+2*lingersMs {
+		return false
+	}
+	return f.sender.LossPercent*episodeMs/100 <= rooms.OutrightMs+lingersMs && !f.sender.Queued()
+}
+
 // wholeAndTroubled counts the witnesses who show nothing, and those who had trouble with the sender at any time in the episode.
 func (f *facts) wholeAndTroubled() (whole, troubled int) {
 	fates := f.fates(f.From, anywhere)
@@ -232,6 +247,11 @@ var (
 	ruleCountDisputed = rule{
 		name:     ruleMirrored.name,
 		sentence: "Inconclusive: either {suspects}, because {sender} was told of lost packets, and yet most viewers got the stream whole.",
+		missing:  ruleMirrored.missing,
+	}
+	ruleCountOfAnother = rule{
+		name:     ruleEchoed.name,
+		sentence: "Inconclusive: either {suspects}, because many people's lines failed then, and the packets that {sender} lost may be those of another fault.",
 		missing:  ruleMirrored.missing,
 	}
 	ruleLossNotYetTold = rule{

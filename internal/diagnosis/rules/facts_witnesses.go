@@ -380,3 +380,12 @@ func othersGotNoPictureEither(f *facts) truth {
 		}) >= wholePercent
 	}))
 }
+
+// unplayedLongerThanOthersLost: the viewer's packets came and gave no picture well after the sender's loss was over, and many others had theirs back.
+func unplayedLongerThanOthersLost(f *facts) bool {
+	fates := f.fates(f.From, anywhere)
+	lesser := votes{fates[window.Clean] + fates[window.Partly], fates[window.Later] + fates[window.Already] + fates[window.Together]}
+	unplayed := f.Viewer != nil && f.Dropped && !f.FramesMissing && !f.Outage
+	outlasted := f.CoreSpan().Length() >= 2*episode.LongMs && senderRecoveredEarly(f)
+	return unplayed && outlasted && lesser.hit >= episode.Several && lesser.atLeast(spilloverPercent)
+}

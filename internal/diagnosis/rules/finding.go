@@ -53,7 +53,7 @@ func (f *finding) costliestEpisode(span clock.Span) (ms int64) {
 
 // hasMarksOfTwo reports whether it is undecided because two faults may have run into each other.
 func (f *finding) hasMarksOfTwo() bool {
-	return f.rule == ruleContested || f.rule == ruleOwnLinkToo || f.rule.name == ruleOtherMarks.name
+	return f.rule == ruleContested || f.rule == ruleOwnLinkToo || f.rule.name == ruleOtherMarks.name || f.branch == branchEitherEnd
 }
 
 func (f *finding) senders() []string {

@@ -11,7 +11,7 @@ import (
 // amongManyLines is for an episode that is left undecided between the two ends, while the relays on its way are acquitted.
 var amongManyLines = table{{nil, []row{
 	{"both-lines-lost", all{fromOwnReports, blamesUplink, senderLostPackets, viewersLineLostMore}, blame(viewersDownlink), ruleWidespread},
-	{"senders-line-capped-among-many", all{blamesUplink, senderLostPackets, capShows, severalHit, nobodyGotItWhole, not(packetsGaveNoPicture)}, blame(sendersUplink), ruleUplink},
+	{"senders-line-capped-among-many", all{blamesUplink, senderLostPackets, capShows, severalHit, nobodyGotItWhole, not(packetsGaveNoPicture), not(unplayedLongerThanOthersLost)}, blame(sendersUplink), ruleUplink},
 	{"senders-line-held-among-many", all{tooManyForChanceLostIt, sendersLineStoodStill}, blame(sendersUplink), ruleHeldAtSender},
 }}}
 

@@ -111,6 +111,9 @@ var sendersRelaySuspect = suspect{part: sendersRelay, marks: []mark{
 // Nobody gets whole what an uplink has lost, so the links of the few who were hit rival it, whatever the sender counts.
 var listenersSuspect = suspect{part: viewersDownlink, marks: []mark{
 	{"most-got-it-whole", ruleCountDisputed, uplink, seen(senderLostPackets, mostGotTheSpeechWhole)},
+	// While many lines fail, a count that another fault left is all too easily taken for one of them.
+	{"whole-through-an-outage", ruleCountOfAnother, uplink, seen(sendersRelayAcquitted, severalGotWhatWasAllLost)},
+	{"count-of-a-relays-outage", ruleCountOfAnother, uplink, seen(sendersRelayAcquitted, senderLostPackets, relaysOutageAccountsForLoss)},
 }}
 
 // The viewer's relay rivals the sender's, if all that accuses that one is that everybody lost a sender who lost nothing.

@@ -14,6 +14,7 @@ const (
 	branchKeptPace      = "sender-kept-pace"
 	branchMuchOfRelay   = "much-of-relay"
 	branchGotIt         = "senders-relay-got-it"
+	branchEitherEnd     = "other-relays-hit-too-at-both-ends"
 	branchClockStrays   = "clock-strays"
 )
 

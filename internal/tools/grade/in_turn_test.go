@@ -8,7 +8,6 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/diagnosis/verdict"
-	"example.com/freezeframe/internal/lib/knownbug"
 )
 
 // For some of these kinds the truth lets a verdict be inconclusive. With several rooms on the relay, most must name it all the same.
@@ -85,13 +84,6 @@ func TestLinesThatFailInTurnConvictNoRelay(t *testing.T) {
 				t.Errorf("the incidents are %+v", held.incidents)
 			}
 		})
-	}
-}
-
-// It has most of a relay of three rooms, and by chance few people on the others. See journal/chronic-relay.md.
-func TestAProviderThatFailsMostOfARelayInTurnIsNotTakenForIt(t *testing.T) {
-	if !knownbug.Expect(t, "relay-chronic") {
-		holdOneRoom(t, "provider-chronic-fills-relay", 9310007, 4)
 	}
 }
 

@@ -1,6 +1,7 @@
 package grade
 
 import (
+	"fmt"
 	"math"
 	"reflect"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/query/offline"
 	"example.com/freezeframe/internal/tools/sim/scenario"
+	"example.com/freezeframe/internal/tools/sim/truth"
 	"example.com/freezeframe/internal/tools/sim/world"
 	"example.com/freezeframe/report"
 )
@@ -62,14 +64,16 @@ func (r *twinRoom) strikePart(relay string, reached []*world.Person) {
 	r.Room.Inject(f)
 }
 
-func (r *twinRoom) recording() (all []report.Report) {
-	for _, p := range r.People {
-		for stream := r.Room.Stream(p); ; {
-			var next report.Report
-			if _, more := stream.Next(&next); !more {
-				break
+func reportsOf(s *scenario.Scenario) (all []report.Report) {
+	for _, room := range s.Rooms() {
+		for _, p := range room.People {
+			for stream := room.Room.Stream(p); ; {
+				var next report.Report
+				if _, more := stream.Next(&next); !more {
+					break
+				}
+				all = append(all, next)
 			}
-			all = append(all, next)
 		}
 	}
 	return all
@@ -161,7 +165,7 @@ func TestRareFaultsHaveTheReportsOfCommonOnes(t *testing.T) {
 			c.layout(common)
 			c.rare(rare)
 			c.common(common)
-			if !reflect.DeepEqual(rare.recording(), common.recording()) {
+			if !reflect.DeepEqual(reportsOf(rare.Scenario), reportsOf(common.Scenario)) {
 				t.Error("the two recordings differ")
 			}
 			v := common.firstViewersVerdict(t)
@@ -173,4 +177,69 @@ func TestRareFaultsHaveTheReportsOfCommonOnes(t *testing.T) {
 			}
 		})
 	}
+}
+
+// holdTwins checks that two fleets leave the same reports, and that a ticket on them is told of a relay.
+func holdTwins(t *testing.T, rare, common *scenario.Scenario, asked truth.Ticket, relay string) {
+	t.Helper()
+	if !reflect.DeepEqual(reportsOf(rare), reportsOf(common)) {
+		t.Error("the two recordings differ")
+	}
+	replay := newReplay(common, offline.Options{})
+	if err := replay.until(math.MaxInt64); err != nil {
+		t.Fatal(err)
+	}
+	v, err := replay.judge(t.Context(), asked)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if v.Culprit != relay {
+		t.Errorf("[%s] %s The common fault must get its answer, relay %s", v.Branch, v.Sentence, relay)
+	}
+}
+
+// A site whose way in is congested loses what every sender sends to its relays.
+func TestAProviderThatHasEveryRoomsOnlySenderHasTheReportsOfAFailedSite(t *testing.T) {
+	t.Parallel()
+	fleet := func(site world.Site) *twinRoom {
+		var first *twinRoom
+		for n := range 24 {
+			r, relay := newTwinRoom(t), fmt.Sprint("r", n%3)
+			r.Room.ID, r.People = fmt.Sprint("room-", n), append(r.viewers[:3:3], r.host)
+			r.host.Tracks, r.host.Stubborn, r.Room.Software.BooksGaps = r.host.Tracks[:1], true, true
+			move(relay, r.People...)
+			r.strike(site, world.Loss, relay, r.host)
+			if n == 0 {
+				first = r
+			} else {
+				first.Others = append(first.Others, r.Scenario)
+			}
+		}
+		return first
+	}
+	provider, site := fleet(world.Uplink), fleet(world.Ingress)
+	span := site.span().Widen(5000, 20_000)
+	asked := truth.Ticket{Room: site.Room.ID, Participant: site.viewers[0].Participant, From: span.From, To: span.To}
+	holdTwins(t, provider.Scenario, site.Scenario, asked, "r0")
+}
+
+// The provider has most of a relay of three rooms, and by chance few people on the others. See journal/chronic-relay.md.
+func TestAProviderThatFailsMostOfARelayInTurnHasTheReportsOfAChronicRelay(t *testing.T) {
+	t.Parallel()
+	const room = 4
+	build := func() *scenario.Scenario {
+		return kindsOf(t, "provider-chronic-fills-relay")[0].Build(9310007, scenario.Options{})
+	}
+	provider, chronic := build(), build()
+	relay := chronic.Rooms()[room].People[0].Relay
+	for _, s := range chronic.Rooms() {
+		for _, p := range s.People {
+			for _, f := range p.Faults {
+				if f.Site == world.Downlink && p.Relay == relay {
+					f.Site, f.Relay, f.Client, f.Who = world.RelayOut, relay, p, nil
+				}
+			}
+		}
+	}
+	holdTwins(t, provider, chronic, chronic.Rooms()[room].Cases[0].Ticket, relay)
 }

@@ -1,0 +1,131 @@
+package grade
+
+import (
+	"math"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/query/offline"
+	"example.com/freezeframe/internal/tools/sim/mix"
+	"example.com/freezeframe/internal/tools/sim/scenario"
+	"example.com/freezeframe/internal/tools/sim/truth"
+	"example.com/freezeframe/internal/tools/sim/world"
+)
+
+// stormTicket is a first call in a real storm. Its times are in ms from the storm's start.
+type stormTicket struct {
+	seed  uint64
+	twist mix.Twist
+	// viewers is the room's size, and open is when it is open.
+	viewers           int
+	open              world.Span
+	participant       string
+	from, to, askedAt int64
+}
+
+// judge judges it on what has been delivered by then, of the person's reports and of so many seats'.
+func (s *stormTicket) judge(t *testing.T, seats int) *verdict.Verdict {
+	t.Helper()
+	const start = scenario.DefaultStart
+	m, err := mix.New(mix.Config{
+		Seed: s.seed, Twist: s.twist, Seats: s.viewers, Keynote: s.viewers,
+		Start: start, KeynoteStart: start + s.open.From, Length: time.Duration(s.open.To) * time.Millisecond, Storm: world.Span{From: start, To: start + 240_000},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	number, err := strconv.Atoi(strings.TrimPrefix(s.participant, "u-"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := &replay{Rooms: offline.New(offline.Options{})}
+	for seat := range s.viewers {
+		if seat >= seats && seat != (number-1)%s.viewers {
+			continue
+		}
+		for nth, stream := 1, m.Stream(seat, 0); stream != nil; nth, stream = nth+1, m.Stream(seat, nth) {
+			r.streams = append(r.streams, stream)
+		}
+	}
+	if err := r.until(start + s.askedAt); err != nil {
+		t.Fatal(err)
+	}
+	v, err := r.judge(t.Context(), truth.Ticket{Room: m.Room(0).ID, Participant: s.participant, From: start + s.from, To: start + s.to})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return v
+}
+
+// See journal/bugs/first-answers-in-a-storm.md.
+func TestFirstAnswersInAStorm(t *testing.T) {
+	t.Parallel()
+	small := func(seed uint64, twist mix.Twist, participant string, from, to, askedAt int64) stormTicket {
+		return stormTicket{seed, twist, 1100, world.Span{From: -150_000, To: 300_000}, participant, from, to, askedAt}
+	}
+	for _, c := range []struct {
+		situation string
+		ticket    stormTicket
+		seats     int
+		culprit   string
+		// mayDoubt says that the reports do not prove it.
+		mayDoubt bool
+	}{
+		{"a device stalls just before the uplink of a sender whose reports are held", stormTicket{202, "", 60_000, world.Span{From: -695_000, To: 242_000}, "u-80995", 89_386, 176_074, 176_074}, 200, "u-80995", false},
+		{"a device stalls as its relay's fault ends", small(15, mix.Steps, "u-848", 77_921, 207_555, 207_555), 1100, "u-848", true},
+		{"a few clocks run ahead of the present as a fault begins", small(16, mix.Steps, "u-11", -120_000, 180_000, 96_792), 1100, "u-2", false},
+		{"a clock with no exchanges has stepped back, and an uplink fails", small(11, mix.Steps, "u-268", -113_562, 132_607, 132_607), 200, "u-3", true},
+		{"it has stepped, and the viewer's relay fails", small(7, mix.Steps, "u-773", -143_286, 148_659, 148_659), 200, "fra-10000-3", true},
+		{"it has stepped so far ahead that the loss is not read", small(11, mix.Steps, "u-880", 83_617, 101_948, 160_607), 200, "u-1", true},
+		{"a report is a minute long, in which some on every relay have trouble", small(34, mix.Tabs, "u-411", 39_587, 64_575, 140_058), 1100, "lhr-10000-1", false},
+	} {
+		t.Run(c.situation, func(t *testing.T) {
+			t.Parallel()
+			if v := c.ticket.judge(t, c.seats); v.Culprit != c.culprit && (!c.mayDoubt || v.Side != verdict.Inconclusive) {
+				t.Errorf("[%s] %s The culprit is %s", v.Branch, v.Sentence, c.culprit)
+			}
+		})
+	}
+}
+
+func TestFaultsThatMeetAreNotMistakenForEachOther(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		situation, kind string
+		seed            uint64
+		room            int
+	}{
+		{"a broken release beside a brief cap", "release-no-picture", 12000018, 56},
+		{"a relay that drops the bursts of many rooms at other times", "shared-drops-bursts", 12000001, 36},
+		{"an uplink's loss that is booked after the core", "unforwarded-silence", 12000011, 0},
+		{"a lesser fault of the viewer's link beside a link between relays", "shared-link", 12000003, 13},
+	} {
+		t.Run(c.situation, func(t *testing.T) {
+			t.Parallel()
+			holdRightOrInconclusive(t, oneRoomOf(t, c.kind, c.seed, c.room, scenario.Options{NoTags: true}), &Plan{FinalOnly: true})
+		})
+	}
+}
+
+// A relay's outage inside a provider's fault books loss to senders whose uplinks are well.
+func TestARelaysOutageAmongManyFailedLinesGivesNoSenderAnIncident(t *testing.T) {
+	t.Parallel()
+	for seed, sender := range map[uint64]string{12000015: "u-280001000", 12000019: "u-120001000"} {
+		r := newReplay(kindsOf(t, "provider-and-relay")[0].Build(seed, scenario.Options{NoTags: true}), offline.Options{})
+		if err := r.until(math.MaxInt64); err != nil {
+			t.Fatal(err)
+		}
+		found, err := r.incidents(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, i := range found {
+			if i.Culprit == sender {
+				t.Error(i.Sentence)
+			}
+		}
+	}
+}

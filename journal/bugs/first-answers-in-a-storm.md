@@ -1,0 +1,3 @@
+# First answers in a storm
+
+To be written.
