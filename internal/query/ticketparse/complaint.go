@@ -89,3 +89,8 @@ func complaintIn(words []string) verdict.Complaint {
 	}
 	return ""
 }
+
+// missesWriter reports whether the token at i is the subject of words such as "couldn't hear me".
+func (m *message) missesWriter(i int) bool {
+	return m.next(i+1).is(fails) && m.next(i+2).is(perceives) && m.next(i+3).key == "me"
+}

@@ -145,6 +145,8 @@ func (s *scene) noteThirdParties(v *voice) {
 		t, lead, e := &s.tokens[i], s.prev(i), extent{i, i + 1}
 		switch {
 		case t.signature || t.used:
+		// "They couldn't hear me" is the writer's own trouble.
+		case t.is(third, others) && s.missesWriter(i):
 		// "I was told that my video froze"
 		case s.struck && t.is(forOther) && (strings.HasPrefix(t.key, "asked") || strings.HasSuffix(t.key, " told")):
 		// "On behalf of", and "her account"

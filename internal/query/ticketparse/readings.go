@@ -72,6 +72,8 @@ func (r *Split) readings(p *Person, t *Times, unheard bool) *Readings {
 	rs.absent = len(rs.stated) == 0 && (t.untimed == "" || len(t.present([]Person{*p}, unheard)) == 0)
 	if rs.absent {
 		rs.doubt, rs.remote = l.absence(), l.remote
+	} else if stay := l.wholeStay(plain); stay != nil {
+		rs.stated, rs.doubt = stay, ""
 	}
 	return rs
 }

@@ -245,7 +245,7 @@ func (w *When) whyUntimed() string {
 	case len(w.asides) > 0:
 		return fmt.Sprintf("%q does not seem to be the time of the trouble", w.asides[0].typed)
 	default:
-		return "The ticket gives no time of day"
+		return noTimeOfDay
 	}
 	for _, o := range w.options {
 		if o.doubt != "" {
