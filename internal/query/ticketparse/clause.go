@@ -74,7 +74,7 @@ func plainTrouble(t token) bool { return t.is(trouble) && !t.is(halts, happens) 
 func (m *message) troubleIn(c extent) int {
 	for i := c.first; i < c.end; i++ {
 		switch t := &m.tokens[i]; {
-		case plainTrouble(*t), t.is(fails) && m.hasKind(c, perceives, media):
+		case plainTrouble(*t), t.is(fails) && m.hasKind(c, perceives, media), m.failsToJoin(i):
 			return i
 		case !t.is(halts):
 		case m.hasKind(c, media), t.is(trouble) && m.hasRoom(c):

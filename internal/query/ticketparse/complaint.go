@@ -94,3 +94,8 @@ func complaintIn(words []string) verdict.Complaint {
 func (m *message) missesWriter(i int) bool {
 	return m.next(i+1).is(fails) && m.next(i+2).is(perceives) && m.next(i+3).key == "me"
 }
+
+// failsToJoin reports whether the token at i is the "join" of "couldn't join", in a text that tells of no other trouble.
+func (m *message) failsToJoin(i int) bool {
+	return m.tokens[i].is(joined) && m.prev(i).is(fails) && !m.namesTrouble
+}

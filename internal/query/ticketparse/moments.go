@@ -317,7 +317,7 @@ func (m *message) roleOf(o *moment) role {
 			return roleFirm
 		case t.is(to) && i >= o.first-2 && t.key != "to":
 			return rolePlain // "fine until 20:14"
-		case t.is(joined) && m.prev(i).is(fails):
+		case m.failsToJoin(i):
 			return rolePlain // "I couldn't join at 20:14"
 		case t.is(aside), t.is(errand) && (o.first-i <= 3 || t.is(reports) && m.prev(i).is(writer)), t.is(starts) && o.round() && !m.hasKind(c, trouble):
 			return roleAside

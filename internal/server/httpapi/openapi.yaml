@@ -16,7 +16,7 @@ info:
 
     | status | code | meaning |
     | --- | --- | --- |
-    | 400 | `invalid` | The message names the field or the limit. A free-text ticket also gets it if it gives no time or no person, or if its readings are not settled. |
+    | 400 | `invalid` | The message names the field or the limit. A free-text ticket also gets it if it gives no person, or no time for somebody with several stays, or if its readings are not settled. |
     | 401 | `unauthorized` | The key or token is missing, unknown or expired. |
     | 403 | `forbidden` | It is valid, but not for this route. |
     | 404 | `unknown_room` | There is no such room. |

@@ -47,9 +47,13 @@ func TestAMailIsPostedAndReadAsOfItsWriting(t *testing.T) {
 	if !strings.HasPrefix(reading["name"].(string), "Bo") || int64(reading["from"].(float64)) != opened-120_000 {
 		t.Errorf("read as %v", reading)
 	}
-	asked := b.want(http.StatusBadRequest, "POST /v1/verdict", b.as(auth.Agent), mail("yesterday"))
+	reading = b.want(http.StatusOK, "POST /v1/verdict", b.as(auth.Agent), mail("yesterday")).json["reading"].(map[string]any)
+	if int64(reading["from"].(float64)) != opened {
+		t.Errorf("with no time of day, want the one stay: %v", reading)
+	}
+	asked := b.want(http.StatusBadRequest, "POST /v1/verdict", b.as(auth.Agent), mail("the other day"))
 	if choices, _ := asked.json["error"].(map[string]any)["choices"].([]any); len(choices) != 2 || choices[0].(map[string]any)["episode"] == nil {
-		t.Errorf("with no time of day, want the episode and the stay: %s", asked.Body)
+		t.Errorf("with no day either, want the episode and the stay: %s", asked.Body)
 	}
 }
 

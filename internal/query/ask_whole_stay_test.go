@@ -1,0 +1,40 @@
+package query_test
+
+import (
+	"testing"
+
+	"example.com/freezeframe/internal/query"
+	"example.com/freezeframe/report"
+)
+
+func TestAComplaintWithNoTimeIsJudgedOnThePersonsOneStay(t *testing.T) {
+	const day = 24 * 3600
+	rooms := talk{edit: outage}.rooms(t)
+	earlier := report.Session{ID: "s-earlier", Participant: "u-Bob", Name: "Bob", JoinedAt: at(-2 * day), LeftAt: at(600 - 2*day)}
+	if err := rooms.AddSession("1", &earlier); err != nil {
+		t.Fatal(err)
+	}
+	for text, answered := range map[string]bool{
+		"Anna, room 1":                              true,
+		"Anna, room 1, my video froze":              true,
+		"Bob, room 1, my video froze today":         true,
+		"Bob, room 1, my video froze":               false, // he has two stays
+		"Anna, room 1, my video froze last month":   false,
+		"Anna, room 1, my video froze on Christmas": false,
+		"Anna, room 1, where is the recording?":     false,
+	} {
+		v, err := rooms.Service().Ask(t.Context(), text, "UTC", query.Options{})
+		if covers := err == nil && v.Reading.From == start && v.Reading.To == at(120); covers != answered || err == nil && !covers {
+			t.Errorf("%q: got %+v and %v", text, v, err)
+		}
+	}
+}
+
+func TestAComplaintThatIsNoFreezeNeedsNoQuestionBack(t *testing.T) {
+	d := talk{}.rooms(t).Service()
+	for _, text := range []string{"I couldn't join room 1 at 20:13. Anna", "This is Anna. They couldn't hear me in room 1 around 20:13"} {
+		if v, err := d.Ask(t.Context(), text, "UTC", query.Options{}); err != nil || v.Reading.Participant != "u-Anna" {
+			t.Errorf("%q: got %+v and %v", text, v, err)
+		}
+	}
+}
