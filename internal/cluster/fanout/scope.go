@@ -8,7 +8,9 @@ import (
 	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/panel"
 	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/report"
 )
 
 // A verdict's first round is a census. It goes to every lane, for the watermark and the coverage, and notes on its way which lanes
@@ -66,22 +68,33 @@ func (m *room) censusFor(q *scan.Question) *census {
 }
 
 // panelLanes returns the lanes of a room's panel, if a question's windows are those of the panel only.
-func panelLanes(*command.Room, *scan.Question) (numbers []int, only bool) { return nil, false }
+func panelLanes(info *command.Room, q *scan.Question) (numbers []int, only bool) {
+	if !q.Panel || len(info.Panel) == 0 {
+		return nil, false
+	}
+	for number := range info.Numbers(0) {
+		if info.MayHavePanel(number) {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers, true
+}
 
 // scope returns, in order, the lanes that a question must go to, or nil for all. The home lane is always among them, as it
 // knows whether the room has been erased.
 func (c *census) scope(info *command.Room, q *scan.Question) []int {
-	panel, ofPanel := panelLanes(info, q)
+	lanes, ofPanel := panelLanes(info, q)
 	// A lane that was at rest in the census may have sessions of another time.
 	sameTime := c.time.Cover(q.Time()) == c.time
 	if !sameTime || !q.OnlyAccountsAndWindows() || q.Windows != nil && !ofPanel {
 		return nil
 	}
-	numbers := append([]int{0}, panel...)
+	numbers := append([]int{0}, lanes...)
 	people := q.Accounted()
 	if ofPanel {
-		// A sample of the audience has been drawn from the panel.
-		people = slices.DeleteFunc(people, func(p string) bool { return q.Sessions[p] != nil })
+		// A sample of the audience has been drawn from the panel. Those who joined that for one verdict may be in any lane.
+		elsewhere := func(session string) bool { return !panel.Has(session, report.Viewer) }
+		people = slices.DeleteFunc(people, func(p string) bool { return q.Sessions[p] != nil && !slices.ContainsFunc(q.Sessions[p], elsewhere) })
 	}
 	for _, person := range people {
 		if !slices.Contains(c.people, person) {
