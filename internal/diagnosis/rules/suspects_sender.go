@@ -5,7 +5,7 @@ var uplinkSuspect = suspect{part: sendersUplink, cleared: allOf(otherRoomsSuffer
 	// A bad link holds reports up, but so does a service that is behind. So a missing account neither accuses nor clears.
 	{"sender-may-have-stopped", ruleMaybeOff, senderSide | anyRelay, hidden(senderAwaited, anyOf(blamesSender, blamesSendersRelay),
 		anyOf(maybeSwitchedOff, allOf(not(restsOnOtherRooms), senderMayHaveStopped, alone)))},
-	{branchClockStrays, ruleClockStrays, downlink | localRelay, hidden(viewersClockStrays, alone, anyOf(blamesDownlink, blamesWithheld))},
+	{"clock-strays-from-the-sender", ruleClockStrays, downlink | localRelay, hidden(viewersClockStrays, alone, anyOf(blamesDownlink, blamesWithheld))},
 	{"sender-unheard", ruleSenderUnheard, anyRelay | downlink, unless(clearedWithoutAccount, not(senderReported))},
 	{"sender-unheard-in-the-span", ruleSenderUnheard, localRelay, unless(senderAccountsForTheSpan, blamesSendersRelay, everybodyHit, alone)},
 	{"other-senders-unheard", ruleSenderUnheard, localRelay, hidden(restsOnSendersLost, othersAwaited)},

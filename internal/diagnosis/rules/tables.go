@@ -15,7 +15,6 @@ const (
 	branchMuchOfRelay   = "much-of-relay"
 	branchGotIt         = "senders-relay-got-it"
 	branchEitherEnd     = "other-relays-hit-too-at-both-ends"
-	branchClockStrays   = "clock-strays"
 )
 
 // viewerTable judges an episode that a person's own reports show. It walks from the sender down to the viewer,

@@ -19,6 +19,7 @@ import (
 type stormTicket struct {
 	seed  uint64
 	twist mix.Twist
+	start int64
 	// viewers is the room's size, and open is when it is open.
 	viewers           int
 	open              world.Span
@@ -29,7 +30,7 @@ type stormTicket struct {
 // judge judges it on what has been delivered by then, of the person's reports and of so many seats'.
 func (s *stormTicket) judge(t *testing.T, seats int) *verdict.Verdict {
 	t.Helper()
-	const start = scenario.DefaultStart
+	start := s.start
 	m, err := mix.New(mix.Config{
 		Seed: s.seed, Twist: s.twist, Seats: s.viewers, Keynote: s.viewers,
 		Start: start, KeynoteStart: start + s.open.From, Length: time.Duration(s.open.To) * time.Millisecond, Storm: world.Span{From: start, To: start + 240_000},
@@ -64,7 +65,10 @@ func (s *stormTicket) judge(t *testing.T, seats int) *verdict.Verdict {
 func TestFirstAnswersInAStorm(t *testing.T) {
 	t.Parallel()
 	small := func(seed uint64, twist mix.Twist, participant string, from, to, askedAt int64) stormTicket {
-		return stormTicket{seed, twist, 1100, world.Span{From: -150_000, To: 300_000}, participant, from, to, askedAt}
+		return stormTicket{seed, twist, scenario.DefaultStart, 1100, world.Span{From: -150_000, To: 300_000}, participant, from, to, askedAt}
+	}
+	keynote := func(participant string, from, to, askedAt int64) stormTicket {
+		return stormTicket{202, "", 1_799_563_168_000, 60_000, world.Span{From: -695_000, To: 242_000}, participant, from, to, askedAt}
 	}
 	for _, c := range []struct {
 		situation string
@@ -74,7 +78,8 @@ func TestFirstAnswersInAStorm(t *testing.T) {
 		// mayDoubt says that the reports do not prove it.
 		mayDoubt bool
 	}{
-		{"a device stalls just before the uplink of a sender whose reports are held", stormTicket{202, "", 60_000, world.Span{From: -695_000, To: 242_000}, "u-80995", 89_386, 176_074, 176_074}, 200, "u-80995", false},
+		{"a device stalls just before the uplink of a sender whose reports are held", keynote("u-80995", 89_386, 176_074, 176_074), 200, "u-80995", false},
+		{"a viewer's own loss comes just before that uplink's", keynote("u-90669", 117_561, 145_921, 151_774), 60, "u-3", false},
 		{"a device stalls as its relay's fault ends", small(15, mix.Steps, "u-848", 77_921, 207_555, 207_555), 1100, "u-848", true},
 		{"a few clocks run ahead of the present as a fault begins", small(16, mix.Steps, "u-11", -120_000, 180_000, 96_792), 1100, "u-2", false},
 		{"a clock with no exchanges has stepped back, and an uplink fails", small(11, mix.Steps, "u-268", -113_562, 132_607, 132_607), 200, "u-3", true},
