@@ -41,6 +41,9 @@ func allDark(tracks []report.Received, from string, row *report.Row) bool {
 }
 
 func dark(t *report.Received, row *report.Row) bool {
+	if row.At(t.Packets).Int() > 0 { // as with nearly every track, which is so spared a sample
+		return false
+	}
 	sample := symptom.Sample{Kind: t.Kind, Dur: row.Duration(), Packets: row.At(t.Packets), Arrived: row.At(t.FramesReceived), Decoded: row.At(t.FramesDecoded)}
 	return sample.Dark()
 }

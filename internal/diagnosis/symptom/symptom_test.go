@@ -76,3 +76,32 @@ func TestPlainSamplesAreFine(t *testing.T) {
 		t.Error("no sample was plain")
 	}
 }
+
+func TestPlainInIsPlain(t *testing.T) {
+	dice := rand.New(rand.NewPCG(2, 0))
+	values := []report.Num{0, 0, report.N(0), report.N(0), report.N(0), report.N(0), report.N(4), report.N(500), report.N(-3), report.Thousandths(400)}
+	plain := 0
+	for range 20_000 {
+		track := report.Received{Track: "t", From: "u", Kind: report.Kind(1 + dice.IntN(3))}
+		for _, n := range []*report.Num{&track.Packets, &track.Lost, &track.FramesDecoded, &track.FreezeMs, &track.ConcealedMs, &track.SilentConcealedMs} {
+			*n = values[dice.IntN(len(values))]
+		}
+		r := report.Report{Dur: report.N(1 + dice.IntN(2000)), Received: []report.Received{track}}
+		layout, err := report.ParseLayout(report.AppendLayout(nil, &r))
+		if err != nil {
+			t.Fatal(err)
+		}
+		var row report.Row
+		row.Set(&r)
+		sample := Of(&track, row.Duration())
+		if PlainIn(&layout.Shape.Received[0], &row, row.Duration()) != sample.Plain() {
+			t.Fatalf("the two differ on %+v", sample)
+		}
+		if sample.Plain() {
+			plain++
+		}
+	}
+	if plain == 0 {
+		t.Error("no sample was plain")
+	}
+}

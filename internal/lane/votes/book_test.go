@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/freezeframe/internal/diagnosis/relaysign"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/lane/watermark"
 )
@@ -44,5 +45,18 @@ func TestTheBooksListsAgreeWithItsMaps(t *testing.T) {
 				t.Fatalf("step %d: relay %s has %v, want %v", step, name, all.Counted[name], want)
 			}
 		}
+	}
+}
+
+func TestTroubleIsNotedAgainOnceItHasBeenJudged(t *testing.T) {
+	b := NewBook()
+	note := func() []Trouble {
+		b.noteTrouble(TroubleKey{Lane: 1}, 20, relaysign.Harm{Seconds: 1}, Reporter{}, true)
+		return b.Troubles()
+	}
+	noted := note()[0]
+	b.Judged(noted.Key, noted.Reports())
+	if again := note(); len(again) != 1 || again[0].Signs.Narrow != 1 {
+		t.Errorf("the book has %+v", again)
 	}
 }
