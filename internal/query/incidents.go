@@ -38,6 +38,8 @@ type Judgement struct {
 	Continued bool `cbor:",omitempty"`
 	// TooLarge says that some of the reports are more than can be judged, and so show no incident.
 	TooLarge bool `cbor:",omitempty"`
+	// Estimated says that it rests on the panel of some room.
+	Estimated bool `cbor:",omitempty"`
 }
 
 // inquest is the judging of one case, slice by slice.
@@ -46,7 +48,9 @@ type inquest struct {
 	of incident.Case
 	// mayClose lets it start relays' watermarks.
 	mayClose bool
-	found    Judgement
+	// mayEstimate lets it hear a large room's panel in place of everybody.
+	mayEstimate bool
+	found       Judgement
 	// status is the least settled of all that it has read.
 	status verdict.Status
 	// hit has, by sender, some of the witnesses who lost them near the case's own slice.
@@ -55,9 +59,13 @@ type inquest struct {
 }
 
 // JudgeCase works out a case's incidents. Unless it may close, it starts no relay's watermark.
-func (d *Service) JudgeCase(ctx context.Context, c incident.Case, mayClose bool) (_ Judgement, err error) {
+func (d *Service) JudgeCase(ctx context.Context, c incident.Case, mayClose bool) (Judgement, error) {
+	return d.holdInquest(ctx, &inquest{Service: d, of: c, mayClose: mayClose})
+}
+
+func (d *Service) holdInquest(ctx context.Context, q *inquest) (_ Judgement, err error) {
 	defer panics.Panic("an incident", &err)
-	q := &inquest{Service: d, of: c, mayClose: mayClose, status: verdict.Final, hit: map[string][]verdict.Witness{}}
+	q.status, q.hit = verdict.Final, map[string][]verdict.Witness{}
 	incidents, err := q.follow(ctx)
 	if err != nil {
 		return Judgement{}, err

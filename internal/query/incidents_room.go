@@ -67,8 +67,7 @@ func (q *inquest) sharedIn(ctx context.Context, c incident.Case) ([]verdict.Shar
 	if err != nil {
 		return nil, nil, clock.Span{}, err
 	}
-	room := heeding(ctx, rounds(func(question *scan.Question) (*scan.Answer, error) { return h.ask(ctx, question) }))
-	heard, err := rules.Inquiry{Room: room, Span: h.span, Others: h.others}.HearCounted()
+	heard, room, err := q.hearJury(ctx, h)
 	if err := q.forgive(err); err != nil {
 		return nil, nil, clock.Span{}, err
 	}

@@ -18,11 +18,23 @@ type judgeRequest struct {
 	MayClose bool
 	// Now is the asker's, so that nodes whose clocks differ agree on whether an incident has ended.
 	Now int64
+	// Estimate asks for EstimateCase. A node of an earlier release counts everybody.
+	Estimate bool `cbor:",omitempty"`
 }
 
 // JudgeCase has a case judged by a node that holds its room's home shard, or a shard that its relay's id picks.
 // Any node could judge it. This spreads the work over those that answer just now.
-func (r *Router) JudgeCase(ctx context.Context, c incident.Case, mayClose bool) (j query.Judgement, err error) {
+func (r *Router) JudgeCase(ctx context.Context, c incident.Case, mayClose bool) (query.Judgement, error) {
+	return r.judge(ctx, judgeRequest{Case: c, MayClose: mayClose})
+}
+
+// EstimateCase is JudgeCase on the panels of large rooms.
+func (r *Router) EstimateCase(ctx context.Context, c incident.Case, mayClose bool) (query.Judgement, error) {
+	return r.judge(ctx, judgeRequest{Case: c, MayClose: mayClose, Estimate: true})
+}
+
+func (r *Router) judge(ctx context.Context, request judgeRequest) (j query.Judgement, err error) {
+	c := request.Case
 	id := uint32(xxhash.Sum64String(c.Relay) % uint64(r.cluster.Shards()))
 	if c.Room != "" {
 		id, err = r.ShardOfIncidents(ctx, c.Subject)
@@ -33,7 +45,8 @@ func (r *Router) JudgeCase(ctx context.Context, c incident.Case, mayClose bool) 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	addr := r.copyToTry(id, r.readQuorum(ctx, []uint32{id}).order()[id], 0)
-	judged, err := rpc.Ask[query.Judgement](ctx, r.peers, addr, judgeMethod, r.address(judgeRequest{c, mayClose, r.now().UnixMilli()}))
+	request.Now = r.now().UnixMilli()
+	judged, err := rpc.Ask[query.Judgement](ctx, r.peers, addr, judgeMethod, r.address(request))
 	if err != nil {
 		return j, err
 	}
@@ -52,6 +65,10 @@ func (r *Router) ServeJudgements(on *rpc.Server, gate Gate) {
 		if r.Distance() > 0 {
 			ctx = r.AsOfNow(ctx)
 		}
-		return query.New(r, func() time.Time { return time.UnixMilli(request.Now) }).JudgeCase(ctx, request.Case, request.MayClose)
+		service := query.New(r, func() time.Time { return time.UnixMilli(request.Now) })
+		if request.Estimate {
+			return service.EstimateCase(ctx, request.Case, request.MayClose)
+		}
+		return service.JudgeCase(ctx, request.Case, request.MayClose)
 	}))
 }

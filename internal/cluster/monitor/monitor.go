@@ -53,10 +53,15 @@ type Regions interface {
 	AsOfNow(ctx context.Context) context.Context
 }
 
+// Judge works out a case's incidents. Unless it may close, it starts no relay's watermark.
+type Judge func(ctx context.Context, c incident.Case, mayClose bool) (query.Judgement, error)
+
 // Config is what a monitor is made of.
 type Config struct {
 	Cluster Cluster
-	Judge   func(ctx context.Context, c incident.Case, mayClose bool) (query.Judgement, error)
+	Judge   Judge
+	// Estimate, if set, is a cheaper Judge for a case that stays provisional. See query.Service.EstimateCase.
+	Estimate Judge
 	// Regions, if set, lets the monitor allow for distance.
 	Regions Regions
 	// VotesOf, if set, returns the evidence on relays that a shard's erased lane was part of.

@@ -46,6 +46,8 @@ type Incident struct {
 	Compared int            `json:"compared"`
 	Status   verdict.Status `json:"status"`
 	Sentence string         `json:"sentence"`
+	// Estimated says that the counts are scaled up from a panel's, as they may be while it lasts.
+	Estimated bool `json:"estimated,omitzero" cbor:"estimated,omitempty"`
 	// Through is how far one that lasts was seen to go, when it was last judged.
 	Through int64 `json:"-" cbor:"through,omitempty"`
 	// Viewers is how many were in the room, if that was counted for the webhook.

@@ -1357,6 +1357,7 @@ components:
             rooms: {type: integer, description: The rooms that were hit.}
             affected: {type: integer}
             compared: {type: integer}
+            estimated: {type: boolean, description: "True if `affected` and `compared` are scaled up from the panel of a large room. Only an incident that lasts can have it."}
             status: {type: string, enum: [provisional, final, revised]}
             sentence: {type: string}
     Party:

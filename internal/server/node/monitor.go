@@ -15,7 +15,7 @@ import (
 // monitoring describes the monitor, which runs while this node leads shard 0, and lets this node judge for any.
 func (n *Node) monitoring(config Config) (monitor.Config, error) {
 	n.Router.ServeJudgements(n.server, n.admit)
-	m := monitor.Config{Cluster: n.Router, Regions: n.Router, Judge: n.Router.JudgeCase, VotesOf: n.Router.VotesOf, Now: config.Now, Overloaded: n.Watch.Overloaded, OnDuty: func() bool {
+	m := monitor.Config{Cluster: n.Router, Regions: n.Router, Judge: n.Router.JudgeCase, Estimate: n.Router.EstimateCase, VotesOf: n.Router.VotesOf, Now: config.Now, Overloaded: n.Watch.Overloaded, OnDuty: func() bool {
 		return slices.Contains(n.host.Load().Leading(), 0)
 	}}
 	// A trial has the running cluster's incidents and secrets, and none of its later reports. It would tell of false ends.
@@ -24,14 +24,18 @@ func (n *Node) monitoring(config Config) (monitor.Config, error) {
 	}
 	sender, err := webhook.New(config.Webhook, config.Secrets)
 	m.Deliver, m.Audience.LeastRoom = sender.Deliver, cmp.Or(config.WebhookLeastRoom, webhook.DefaultLeastRoom)
-	m.Judge = func(ctx context.Context, c incident.Case, mayClose bool) (query.Judgement, error) {
-		judged, err := n.Router.JudgeCase(ctx, c, mayClose)
+	m.Judge, m.Estimate = n.withViewers(m.Judge, m.Audience), n.withViewers(m.Estimate, m.Audience)
+	return m, err
+}
+
+func (n *Node) withViewers(judge monitor.Judge, audience incident.Audience) monitor.Judge {
+	return func(ctx context.Context, c incident.Case, mayClose bool) (query.Judgement, error) {
+		judged, err := judge(ctx, c, mayClose)
 		if err == nil {
-			err = n.countViewers(ctx, judged.Incidents, m.Audience)
+			err = n.countViewers(ctx, judged.Incidents, audience)
 		}
 		return judged, err
 	}
-	return m, err
 }
 
 // countViewers adds the room's size to the incidents that too few watched for the webhook to hear of them.
