@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/diagnosis/rules"
@@ -30,16 +31,13 @@ func (d *Service) EstimateCase(ctx context.Context, c incident.Case, mayClose bo
 
 // hearJury returns what some tickets say of a hearing's span, and the room as they saw it.
 func (q *inquest) hearJury(ctx context.Context, h *hearing) ([]rules.Testimony, rules.Room, error) {
-	hear := func(onPanel bool) ([]rules.Testimony, rules.Room, error) {
-		room := heeding(ctx, rounds(func(question *scan.Question) (*scan.Answer, error) {
-			question.Panel = onPanel && question.Windows != nil
-			return h.ask(ctx, question)
-		}))
+	hear := func(h *hearing) ([]rules.Testimony, rules.Room, error) {
+		room := heeding(ctx, rounds(func(question *scan.Question) (*scan.Answer, error) { return h.ask(ctx, question) }))
 		heard, err := rules.Inquiry{Room: room, Span: h.span, Others: h.others}.HearCounted()
 		return heard, room, err
 	}
-	if q.mayEstimate && h.first.Lanes > 1 && q.panelCovers(ctx, h) {
-		heard, room, err := hear(true)
+	if narrowed := q.onPanel(ctx, h); narrowed != nil {
+		heard, room, err := hear(narrowed)
 		if err == nil && !slices.ContainsFunc(heard, blamesOnTooFew) {
 			for i := range heard {
 				scaleUp(&heard[i].Shared)
@@ -48,39 +46,78 @@ func (q *inquest) hearJury(ctx context.Context, h *hearing) ([]rules.Testimony, 
 			return heard, room, nil
 		}
 	}
-	return hear(false)
+	return hear(h)
 }
 
-// panelCovers reports whether every sender whom anybody lost, and the case's relay if it has one, has so large an audience that the panel
-// would show their fault. A stream with a few viewers, as backstage, may have none in the panel. Counts by the second cost little, even of everybody.
-func (q *inquest) panelCovers(ctx context.Context, h *hearing) bool {
+// onPanel returns the same hearing on the room's panel, or nil if everybody must be heard. That is also left to meet any error.
+func (q *inquest) onPanel(ctx context.Context, h *hearing) *hearing {
+	if !q.mayEstimate || h.first.Lanes < 2 {
+		return nil
+	}
+	// Counts by the second cost little, even of everybody.
 	answer, err := h.ask(ctx, &scan.Question{Windows: &window.Query{Grids: []window.Grid{{Span: h.span}}}})
 	if err != nil || answer.Windows == nil {
-		return false // the judgement on everybody will meet the same error
+		return nil
 	}
-	audiences, lost, onRelay := map[window.Stream]int64{}, map[string]bool{}, int64(0)
-	for _, s := range answer.Windows.Grids[0].Series() {
-		var mostMs int64
+	senders := sendersToEstimate(answer.Windows.Grids[0].Series(), q.of.Relay)
+	if len(senders) == 0 {
+		return nil
+	}
+	invited, err := q.guestsAmong(ctx, h, senders)
+	if err != nil || invited == nil {
+		return nil
+	}
+	narrowed := *h
+	narrowed.subject = new(*h.subject)
+	narrowed.room = &jurysPanel{Room: h.room, guests: invited}
+	return &narrowed
+}
+
+// jurysPanel is a room whose windows are those of its panel and of its senders. Its jurors ask it side by side.
+type jurysPanel struct {
+	Room
+	mu     sync.Mutex
+	guests *guests
+}
+
+func (p *jurysPanel) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error) {
+	narrowed := *q
+	narrowed.Panel = q.Windows != nil
+	answer, err := p.Room.Ask(ctx, &narrowed)
+	if err == nil && answer.Windows != nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.guests.addTo(answer.Windows, q.Windows)
+	}
+	return answer, err
+}
+
+// sendersToEstimate returns, in order, those whose audience is large enough. It returns none if the panel could miss a fault:
+// somebody lost a sender with few viewers, as backstage, or the relay that is being judged has few.
+func sendersToEstimate(all []window.Series, relay string) (senders []string) {
+	audiences, lost, relayIsLarge := map[window.Stream]int64{}, map[string]bool{}, relay == ""
+	for _, s := range all {
+		var viewers int64
 		for _, c := range s.Cells {
-			mostMs, lost[s.From] = max(mostMs, c.WatchedMs), lost[s.From] || c.HitMs+c.QuietMs > 0
+			viewers = max(viewers, c.WatchedMs/1000)
+			if c.HitMs+c.QuietMs > 0 {
+				lost[s.From] = true
+			}
 		}
-		audiences[s.Stream] += mostMs / 1000
-		if q.of.Relay == "" || s.Relay == q.of.Relay {
-			onRelay = max(onRelay, mostMs/1000)
-		}
+		audiences[s.Stream] += viewers
+		relayIsLarge = relayIsLarge || s.Relay == relay && viewers >= leastEstimated
 	}
-	large := false
 	for stream, viewers := range audiences {
 		if viewers >= leastEstimated {
-			large, lost[stream.From] = true, false
+			senders = append(senders, stream.From)
+			delete(lost, stream.From)
 		}
 	}
-	for _, uncovered := range lost {
-		if uncovered {
-			return false
-		}
+	if len(lost) > 0 || !relayIsLarge {
+		return nil
 	}
-	return large && (q.of.Relay == "" || onRelay >= leastEstimated)
+	slices.Sort(senders)
+	return slices.Compact(senders)
 }
 
 // blamesOnTooFew reports whether a testimony would make an incident of so few of the panel that they may be all who were hit.

@@ -27,7 +27,15 @@ type guests struct {
 
 // guestsOf is given the person's own accounts. It returns nil if the guests are too much to read.
 func (d *Service) guestsOf(ctx context.Context, h *hearing, own scan.Accounts) (*guests, error) {
-	senders := slices.DeleteFunc(takenIn(own), func(sender string) bool { return sender == h.participant })
+	g, err := d.guestsAmong(ctx, h, slices.DeleteFunc(takenIn(own), func(sender string) bool { return sender == h.participant }))
+	if g == nil {
+		return nil, err
+	}
+	return g, g.admit(own)
+}
+
+// guestsAmong is guestsOf for some senders alone.
+func (d *Service) guestsAmong(ctx context.Context, h *hearing, senders []string) (*guests, error) {
 	if len(senders) > mostPanelSenders {
 		return nil, nil
 	}
@@ -49,7 +57,7 @@ func (d *Service) guestsOf(ctx context.Context, h *hearing, own scan.Accounts) (
 			return nil, err
 		}
 	}
-	return g, g.admit(own)
+	return g, nil
 }
 
 // takenIn returns, in order, those whose streams some sessions' reports list.
