@@ -41,6 +41,23 @@ func (p *phrase) fit(person *Person, parts []string) Fit {
 	return f
 }
 
+// fitter returns fit for many people. A crowd has a thousand of one name, so it judges each name once, unless the phrase has the person's id.
+func (p *phrase) fitter() func(*Person) Fit {
+	ids, _ := p.words.Terms()
+	byName := map[string]Fit{}
+	return func(person *Person) Fit {
+		if slices.Contains(ids, person.Participant) {
+			return p.fit(person, name.Parts(person.Name))
+		}
+		f, judged := byName[person.Name]
+		if !judged {
+			f = p.fit(person, name.Parts(person.Name))
+			byName[person.Name] = f
+		}
+		return f
+	}
+}
+
 // match is the people whom some phrases fit best, and the phrases that fit nobody.
 type match struct {
 	people        []Person
@@ -48,18 +65,18 @@ type match struct {
 }
 
 func (r *Split) match(people []Person, wanted func(*phrase) bool) (m match) {
-	fits := make([]Fit, len(people))
-	parts := make([][]string, len(people))
+	var fits []Fit
 	for i := range r.phrases {
 		p, found := &r.phrases[i], false
 		if !wanted(p) {
 			continue
 		}
+		if fits == nil {
+			fits = make([]Fit, len(people))
+		}
+		fit := p.fitter()
 		for j := range people {
-			if parts[j] == nil {
-				parts[j] = name.Parts(people[j].Name)
-			}
-			if f := p.fit(&people[j], parts[j]); f.Words != 0 {
+			if f := fit(&people[j]); f.Words != 0 {
 				found, fits[j] = true, Fit{Words: fits[j].Words | f.Words, ID: fits[j].ID || f.ID, Whole: fits[j].Whole || f.Whole}
 			}
 		}
@@ -77,6 +94,9 @@ func (r *Split) match(people []Person, wanted func(*phrase) bool) (m match) {
 	}
 	for j, f := range fits {
 		if f.Words != 0 && !slices.ContainsFunc(covers, func(c uint64) bool { return c != f.Words && c&f.Words == f.Words }) {
+			if m.people == nil {
+				m.people = make([]Person, 0, len(people)-j)
+			}
 			m.people = append(m.people, people[j])
 			m.people[len(m.people)-1].Fit = f
 		}
@@ -355,5 +375,11 @@ func notAmong(people []Person) func(*Person) bool {
 }
 
 func keep(people []Person, wanted func(*Person) bool) []Person {
-	return slices.DeleteFunc(slices.Clone(people), func(p Person) bool { return !wanted(&p) })
+	kept := slices.Grow(people[:0:0], len(people))
+	for i := range people {
+		if wanted(&people[i]) {
+			kept = append(kept, people[i])
+		}
+	}
+	return kept
 }

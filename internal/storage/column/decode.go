@@ -33,11 +33,14 @@ func (b Bytes) Slice(from, to int) ([]byte, error) { return b[from:to], nil }
 
 // page is where some pieces or layouts lie.
 type page struct {
-	from, to  int
-	firstSlot uint32
-	goesOn    bool     // its first slot is also the last of the page before
-	layouts   [][]byte // once they are needed
+	from, to int
+	// Its pieces are of slots within these.
+	firstSlot, lastSlot uint32
+	layouts             [][]byte // once they are needed
 }
+
+// knownBytes of layouts are kept from one block for the next. They hold those of a room with a thousand relays.
+const knownBytes = 256 << 10
 
 type decoder struct {
 	pageCoder
@@ -46,20 +49,22 @@ type decoder struct {
 	current piece
 	shapes  map[int64]*shape
 	maker   shapeMaker
+	// known has, by their bytes, the layouts of this block and of earlier ones, as a ticket's blocks have much the same. They take knownSize.
+	known     map[string]*shape
+	knownSize int
 
-	source                  Source
-	unread                  error // why the source gave no layout
-	blockEnd                int64
-	layouts                 int64
+	source   Source
+	unread   error // why the source gave no layout
+	blockEnd int64
+	layouts  int64
+	// piecePages has only those that are wanted. A keynote's block has thousands, of which a ticket reads one.
 	piecePages, layoutPages []page
-	// pages is the memory of both lists. A keynote's block has hundreds, of which a ticket reads two.
-	pages []page
 	// unpacked is the memory of the pages of layouts, of which a gallery's takes 160 KB. With hundreds of relays, neighbours' are on different ones.
 	unpacked []byte
 }
 
 var decoders = sync.Pool{New: func() any {
-	d := &decoder{shapes: map[int64]*shape{}, maker: shapeMaker{numbers: map[string]int32{}}}
+	d := &decoder{shapes: map[int64]*shape{}, known: map[string]*shape{}, maker: shapeMaker{numbers: map[string]int32{}}}
 	d.shapeOf = d.shape
 	return d
 }}
@@ -69,32 +74,24 @@ var decoders = sync.Pool{New: func() any {
 func Read(source Source, slots []uint32, visit func(*Entry) error) error {
 	d := decoders.Get().(*decoder)
 	defer d.release()
-	if err := d.open(source); err != nil {
-		return err
-	}
 	if !slices.IsSorted(slots) {
 		slots = slices.Sorted(slices.Values(slots))
+	}
+	if err := d.open(source, slots); err != nil {
+		return err
 	}
 	wanted := func(low, high uint32) bool {
 		i, _ := slices.BinarySearch(slots, low)
 		return slots == nil || i < len(slots) && slots[i] <= high
 	}
-	for n, pg := range d.piecePages {
-		last := ^uint32(0)
-		if n+1 < len(d.piecePages) {
-			next := &d.piecePages[n+1]
-			last = next.firstSlot - uint32(one(!next.goesOn))
-		}
-		if !wanted(pg.firstSlot, last) {
-			continue
-		}
+	for _, pg := range d.piecePages {
 		stream, err := source.Slice(pg.from, pg.to)
 		if err != nil {
 			return err
 		}
 		d.startReading(stream)
 		d.startPage(priors(), pg.firstSlot, d.blockEnd)
-		for d.next(false, 0) && wanted(d.slot, last) {
+		for d.next(false, 0) && wanted(d.slot, pg.lastSlot) {
 			d.failed = d.cells >= longPageCells
 			d.piece(&d.current)
 			if d.failed {
@@ -113,13 +110,17 @@ func Read(source Source, slots []uint32, visit func(*Entry) error) error {
 func (d *decoder) release() {
 	clear(d.shapes)
 	clear(d.layoutPages)
-	d.maker.reset()
-	d.source, d.unread, d.bytes, d.piecePages, d.layoutPages = nil, nil, nil, nil, nil
-	d.unpacked = d.unpacked[:0]
+	if d.knownSize > knownBytes {
+		clear(d.known)
+		d.maker.reset()
+		d.knownSize = 0
+	}
+	d.source, d.unread, d.bytes = nil, nil, nil
+	d.piecePages, d.layoutPages, d.unpacked = d.piecePages[:0], d.layoutPages[:0], d.unpacked[:0]
 	decoders.Put(d)
 }
 
-func (d *decoder) open(source Source) error {
+func (d *decoder) open(source Source, slots []uint32) error {
 	size := source.Size()
 	front, err := source.Slice(0, min(size, 1+binary.MaxVarintLen32))
 	if err != nil {
@@ -140,24 +141,52 @@ func (d *decoder) open(source Source) error {
 	d.source, d.blockEnd = source, c.Int()
 	split := int(c.UpTo(int64(length)))
 	d.layouts = c.UpTo(int64(length) * layoutsPerPage)
-	d.pages = append(d.pages[:0], make([]page, split+int(d.layouts+layoutsPerPage-1)/layoutsPerPage)...)
-	all := d.pages
-	var slot uint32
-	for i := range all {
-		if i < split {
-			step := c.UpTo(int64(^slot)<<1 | 1)
-			slot += uint32(step >> 1)
-			all[i].firstSlot, all[i].goesOn = slot, step&1 != 0
-		}
-		all[i].from = at
+	at = d.findPieces(c, split, slots, at, size)
+	for range (d.layouts + layoutsPerPage - 1) / layoutsPerPage {
+		from := at
 		at += int(c.UpTo(int64(size - at)))
-		all[i].to = at
+		d.layoutPages = append(d.layoutPages, page{from: from, to: at})
 	}
 	if c.Err() != nil || at != size {
 		return ErrMalformed
 	}
-	d.piecePages, d.layoutPages = all[:split], all[split:]
 	return nil
+}
+
+// findPieces reads the index of so many pages of pieces, of which the first starts at an offset, and returns where the last ends.
+func (d *decoder) findPieces(index *varint.Reader, pages int, slots []uint32, at, size int) int {
+	entries, read := index.Rest(), 0
+	var before page
+	// A page's last slot follows from the next one's first.
+	takeBefore := func(lastSlot uint32) {
+		for len(slots) > 0 && slots[0] < before.firstSlot {
+			slots = slots[1:]
+		}
+		if slots == nil || len(slots) > 0 && slots[0] <= lastSlot {
+			before.lastSlot = lastSlot
+			d.piecePages = append(d.piecePages, before)
+		}
+	}
+	for i := range pages {
+		var step, length uint64
+		step, read = varint.At(entries, read)
+		length, read = varint.At(entries, read)
+		if step>>1 > uint64(^before.firstSlot) || length > uint64(size-at) {
+			index.Fail()
+			return at
+		}
+		first, goesOn := before.firstSlot+uint32(step>>1), step&1 != 0
+		if i > 0 {
+			takeBefore(first - uint32(one(!goesOn)))
+		}
+		before.from, before.to, before.firstSlot = at, at+int(length), first
+		at = before.to
+	}
+	if pages > 0 {
+		takeBefore(^uint32(0))
+	}
+	index.Take(read)
+	return at
 }
 
 func (d *decoder) shape(id int64) *shape {
@@ -186,12 +215,18 @@ func (d *decoder) shape(id int64) *shape {
 			pg.layouts[i] = c.Take(int(c.UpTo(maxLayoutBytes)))
 		}
 	}
-	layout, err := report.ParseLayout(pg.layouts[id%layoutsPerPage])
-	if err != nil {
-		return nil
+	encoded := pg.layouts[id%layoutsPerPage]
+	s := d.known[string(encoded)]
+	if s == nil {
+		layout, err := report.ParseLayout(encoded)
+		if err != nil {
+			return nil
+		}
+		s = d.maker.make(layout, int(id))
+		d.known[layout.Encoded], d.knownSize = s, d.knownSize+len(encoded)
 	}
-	d.shapes[id] = d.maker.make(layout, int(id))
-	return d.shapes[id]
+	d.shapes[id] = s
+	return s
 }
 
 // space returns memory for a page of layouts, which is left alone until the decoder is released.

@@ -13,12 +13,13 @@ type meaning struct {
 // shape is a layout of a block, with what coding needs to know of it.
 type shape struct {
 	layout *report.Layout
-	id     int
+	// id is its number in the block that is being encoded.
+	id int
 	// columns is in the order of coding, in which each comes after those that predict it.
 	columns []meaning
 }
 
-// shapeMaker makes the shapes of one block, in memory that it keeps for the next.
+// shapeMaker makes shapes that go together, such as one block's, in memory that it keeps when it is reset.
 type shapeMaker struct {
 	// names has the block's tracks as they are met, and numbers their places in it from 1. The numbers are not stored.
 	names   []string
