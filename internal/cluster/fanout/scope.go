@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -42,7 +43,7 @@ type censusKey struct {
 // takesCensus must be asked before the round, as a node of an earlier release reports no sightings.
 func (r *Router) takesCensus(q *scan.Question) bool {
 	m, _ := r.cluster.Map()
-	return q.Coverage != nil && q.Late != nil && m.ClusterVersion() >= placement.VersionOfRelease5
+	return q.IsCensus() && m.ClusterVersion() >= placement.VersionOfRelease5
 }
 
 func (m *room) noteCensus(q *scan.Question, all *heard) {
@@ -54,17 +55,22 @@ func (m *room) noteCensus(q *scan.Question, all *heard) {
 	if m.censuses == nil {
 		m.censuses = map[censusKey]*census{}
 	}
-	m.censuses[censusKey{*q.Late, q.Coverage.Complainant}] = taken
+	key := censusKey{late: *q.Late}
+	if q.Coverage != nil {
+		key.complainant = q.Coverage.Complainant
+	}
+	m.censuses[key] = taken
 }
 
 // censusFor returns the first round of the verdict that a question belongs to, if there is one.
 func (m *room) censusFor(q *scan.Question) *census {
-	if q.Late == nil {
+	if q.Late == nil || q.IsCensus() {
 		return nil
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.censuses[censusKey{*q.Late, q.Whole}]
+	// An incident's jurors share one.
+	return cmp.Or(m.censuses[censusKey{*q.Late, q.Whole}], m.censuses[censusKey{late: *q.Late}])
 }
 
 // panelLanes returns the lanes of a room's panel, if a question's windows are those of the panel only.

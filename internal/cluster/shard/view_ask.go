@@ -20,7 +20,7 @@ var ErrNoLane = errors.New("no such lane")
 type Sum struct {
 	Question *scan.Question
 	Answer   scan.Answer
-	// Sightings are those of a verdict's first round.
+	// Sightings are those of a census.
 	Sightings []Sighting
 	// Err is why a lane did not answer. The question is then put to no more.
 	Err error
@@ -123,7 +123,7 @@ func (v *view) addTo(sum *Sum, pause Pause) (err error) {
 	if err := answer.Finish(v.givenUp); err != nil {
 		return err
 	}
-	if sum.Question.Coverage != nil && (answer.Late > 0 || v.sighted != nil) {
+	if (answer.Late > 0 || v.sighted != nil) && sum.Question.IsCensus() {
 		sum.Sightings = append(sum.Sightings, Sighting{Lane: v.number, Late: answer.Late, People: v.sighted})
 	}
 	sum.Answer.Merge(answer)

@@ -21,3 +21,9 @@ func (q *Question) OnlyAccountsAndWindows() bool {
 	rest.Windows, rest.Panel, rest.Late = nil, false, nil
 	return reflect.ValueOf(&rest).Elem().IsZero()
 }
+
+// IsCensus reports whether the question is a first round, which finds out a judgement's status.
+// A verdict's counts the coverage. An incident's has nothing but the count of late reports.
+func (q *Question) IsCensus() bool {
+	return q.Late != nil && (q.Coverage != nil || q.Accounts == nil && q.Windows == nil && q.OnlyAccountsAndWindows())
+}
