@@ -8,6 +8,7 @@ import (
 
 	"example.com/freezeframe/internal/lib/cpubudget"
 	"example.com/freezeframe/internal/lib/fairqueue"
+	"example.com/freezeframe/internal/lib/runtimetune"
 )
 
 // laneWork is the queue of the questions to lanes, by room. dearWork is the same for the dear questions on large rooms.
@@ -23,7 +24,7 @@ func queueFor(share *cpubudget.Share) *fairqueue.Queue {
 		if cpubudget.ReportsAreBehind() {
 			return max(2*room, leastWhileBehind), room
 		}
-		return max(2*room, leastPlaces), room
+		return max(2*runtimetune.Cores(), leastPlaces), room
 	}
 	return fairqueue.New(fairqueue.Limits{Places: places, Use: share.Use, Waiting: 4096, Wait: time.Second})
 }
