@@ -18,7 +18,7 @@ import (
 )
 
 var (
-	only     = flag.String("only", "engine,ticket,size", "the `parts` to run, of engine, ticket, size, timeline, storm, views, lanes, gallery, flood, reuse, routes, small and jetstream")
+	only     = flag.String("only", "engine,ticket,size", "the `parts` to run, of engine, ticket, size, timeline, storm, real-storm, views, lanes, gallery, flood, reuse, routes, small and jetstream")
 	duckdb   = flag.String("duckdb", "duckdb", "the DuckDB `program`")
 	flinkLib = flag.String("flink-lib", "", "the `folder` of Flink's jars (default $FLINK_HOME/lib)")
 	scratch  = flag.String("scratch", "", "the `folder` in which to keep up to 8 GB while running (default: the system's temporary one)")
@@ -37,6 +37,7 @@ var (
 	stormRelays  = flag.Int("storm-relays", 0, "the keynote's relays (default: by its size). With 670, each lane is like one of a room of a million")
 	stormNodes   = flag.Int("storm-nodes", 3, "the nodes over which a storm's lanes are spread")
 	stormBeside  = flag.Int("storm-beside", 8000, "the size of a second keynote, to whose storm that on --viewers is compared, or 0 for none")
+	realRate     = flag.Int("real-storm-rate", 6000, "the tickets in a real storm's busiest minute")
 	shapeTickets = flag.Int("tickets", 200, "how many tickets of each shape gallery, flood and reuse ask")
 	routeViewers = flag.Int("route-viewers", 2000, "the size of the largest room of routes")
 	routeQuirk   = flag.String("quirk", "", "run routes only on the quirks whose `name` has this")
@@ -55,7 +56,7 @@ var jobs embed.FS
 // A part works in a folder of its own, and adds its rows to the table.
 var parts = map[string]func(dir string, t *table) error{
 	"engine": compareEngines, "ticket": compareTickets, "size": compareSizes, "jetstream": timeJetStream,
-	"timeline": timeTimelines, "storm": timeStorm, "views": timeViews, "lanes": compareLaneSizes,
+	"timeline": timeTimelines, "storm": timeStorm, "real-storm": timeRealStorm, "views": timeViews, "lanes": compareLaneSizes,
 	"gallery": timeGallery, "flood": timeFlood, "reuse": timeReuse, "routes": timeRoutes, "small": timeSmallRooms,
 }
 

@@ -224,7 +224,7 @@ func (at *place) ask(a *asking, h *holdings, shared *room) (apart senderSet) {
 		at.queries.Store(0)
 		at.tried.Store(true)
 		shared.stormUntil.Store(at.cache.now.Load() + unusedMs)
-		x = newRaster(at.key.page, at.key.apart, &shared.relayNames, a.roster, h.kept)
+		x = newRaster(at.key.page, at.key.apart, &shared.relayNames, a.roster, h)
 		if x != nil {
 			state, apart = x.ask(a, h)
 		}

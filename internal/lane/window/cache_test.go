@@ -115,15 +115,18 @@ func TestRastersGiveTheAnswersOfScans(t *testing.T) {
 			for range 4 {
 				p := variantOf(episodes[dice.IntN(len(episodes))], dice)
 				got, x := askCached(cache, &p, &live.roster, live.sets)
-				if want := p.scan(&whole.roster, whole.sets); !sameAnswers(want, got) {
-					t.Fatalf("seed %d (-scan +raster):\n%s", seed, cmp.Diff(want, got, equalAnswers))
+				want := plainAnswer(&p, &whole.roster, whole.sets)
+				for way, got := range map[string]*ProbeAnswer{"scan": p.scan(&whole.roster, whole.sets), "raster": got} {
+					if !sameAnswers(want, got) {
+						t.Fatalf("seed %d (-plain +%s):\n%s", seed, way, cmp.Diff(want, got, equalAnswers))
+					}
 				}
 				if x != nil {
-					rastered, edited = rastered+1, edited+min(1, x.edits)
-					if j := newJudge(&p, x.legend); x.tellsApart(j) == 0 {
+					rastered, edited = rastered+1, edited+min(1, x.kept.edits)
+					if j := newJudge(&p, x.legend); !slices.Contains(j.treatsAlike(), false) {
 						joined++
 					}
-					if slices.ContainsFunc(x.kept.kept, func(k *keptPartial) bool { return k.made < k.mended }) {
+					if x.kept.byKey != nil && slices.ContainsFunc(x.kept.byKey.Values(), func(k *keptCount) bool { return k.counted < len(k.entries) }) {
 						patched++
 					}
 				}

@@ -14,7 +14,7 @@ type holdings struct {
 	serials []uint64
 	kept    []*summary.Set
 	whole   bool
-	// passing has the sets that are made for one question.
+	// passing has the sets that may take back what they say.
 	passing []*summary.Set
 }
 
@@ -30,6 +30,8 @@ func (h *holdings) add(sets []*summary.Set, ends clock.Span) {
 		}
 	}
 }
+
+func (h *holdings) all() []*summary.Set { return slices.Concat(h.kept, h.passing) }
 
 // readiness is whether a raster can answer.
 type readiness uint8
@@ -57,67 +59,102 @@ func (x *raster) catchUp(r *roster.Roster, h *holdings, until int64) readiness {
 		}
 		x.sets = append(x.sets, source{mapping: new(mapping), serial: s.Serial(), changes: -1})
 	}
+	var open []mapped
 	sources := x.sets[len(x.sets)-len(h.kept):]
 	for i, s := range h.kept {
 		if !s.Open() {
 			continue
 		}
-		fits := x.extend(sources[i].mapping, s)
-		if !fits {
+		open = append(open, mapped{s, sources[i].mapping})
+		if !x.extend(open[len(open)-1]) {
 			return spent
 		}
 		x.noteChanges(&sources[i], s)
 	}
+	x.notePassing(h.passing)
 	state := ready
 	if harmless := uint8(pageLength - x.tick(until)); x.stalest > harmless {
-		state = x.retell(r, h, harmless)
+		state = x.refresh(h, open, harmless)
 	}
-	if len(x.onRelay) > 2*mostRelays {
+	if len(x.relays.list()) > 2*mostRelays {
 		return spent
 	}
 	return state
 }
 
-// noteChanges notes whose stories may lack something of an open set's.
+// noteChanges notes whose rows may lack something of an open set's.
 func (x *raster) noteChanges(known *source, s *summary.Set) {
 	changes, seen, complete := s.ChangesSince(known.changes)
 	known.changes = seen
 	if !complete {
-		eachInterval(s, x.span(), func(one *summary.Interval) { x.noteStale(one.Slot, one.From) })
+		for _, list := range [...]*summary.Intervals{&s.Watching, &s.Marks} {
+			list.Near(x.covers, func(one *summary.Interval) bool {
+				x.noteStale(one.Slot, one.From)
+				return true
+			})
+		}
 		return
 	}
-	end := x.span().To
 	for _, c := range changes {
-		if c.From < end {
+		if c.From < x.covers.To {
 			x.noteStale(c.Slot, c.From)
 		}
 	}
 }
 
-// eachInterval visits those of a set's intervals that a probe of some time would read.
-func eachInterval(s *summary.Set, span clock.Span, visit func(*summary.Interval)) {
-	for _, list := range [...]*summary.Intervals{&s.Watching, &s.Marks} {
-		list.Near(span, func(one *summary.Interval) bool {
-			visit(one)
-			return true
-		})
+// passingInterval is an interval of a set that is not kept.
+type passingInterval struct {
+	list *summary.Intervals
+	summary.Interval
+}
+
+func (x *raster) appendPassing(all []passingInterval, passing []*summary.Set) []passingInterval {
+	for _, s := range passing {
+		for _, list := range [...]*summary.Intervals{&s.Watching, &s.Marks} {
+			list.Near(x.covers, func(one *summary.Interval) bool {
+				all = append(all, passingInterval{list, *one})
+				return true
+			})
+		}
+	}
+	return all
+}
+
+// notePassing notes the sessions of whom the passing sets no longer say just what they did. Those sets are small, and keep no log.
+func (x *raster) notePassing(passing []*summary.Set) {
+	was, is := x.passing, x.appendPassing(x.sparePassing[:0], passing)
+	x.passing, x.sparePassing = is, was
+	// A set keeps its intervals in order, and adds at the end. So a walk along both lists matches nearly all that have stayed.
+	matched := 0
+	for i := range was {
+		if matched < len(is) && is[matched] == was[i] {
+			matched++
+		} else {
+			x.unsettle(was[i].Slot, was[i].From)
+		}
+	}
+	for i := range is[matched:] {
+		x.unsettle(is[matched+i].Slot, is[matched+i].From)
+	}
+}
+
+func (x *raster) unsettle(slot uint32, from int64) {
+	if int(slot) < len(x.stale) {
+		x.noteStale(slot, from)
+		x.unsettled.set(slot, true)
 	}
 }
 
 func (x *raster) noteStale(slot uint32, from int64) {
-	if int(slot) >= len(x.storyOf) {
-		return
+	if int(slot) < len(x.stale) {
+		ticks := uint8(pageLength - x.tick(max(from, x.from)))
+		x.stale[slot], x.stalest = max(x.stale[slot], ticks), max(x.stalest, ticks)
 	}
-	if int(slot) >= len(x.stale) {
-		x.stale = lengthened(x.stale, len(x.storyOf))
-	}
-	ticks := uint8(pageLength - x.tick(max(from, x.from)))
-	x.stale[slot], x.stalest = max(x.stale[slot], ticks), max(x.stalest, ticks)
 }
 
-// takeStale returns, in order, the slots whose stories lack more than so many ticks, and forgets that they do.
-func (x *raster) takeStale(harmless uint8) (slots []uint32) {
-	// In a page of the past, only the odd straggler's story lacks any.
+// staleRows returns, in order, the slots whose rows may be wrong on more than so many ticks. Stalest is then that of the others.
+func (x *raster) staleRows(harmless uint8) (slots []uint32) {
+	// In a page of the past, only the odd straggler's row is stale.
 	const together = 32
 	var none [together]uint8
 	stalest := uint8(0)
@@ -128,7 +165,7 @@ func (x *raster) takeStale(harmless uint8) (slots []uint32) {
 		}
 		for i, ticks := range some {
 			if ticks > harmless {
-				slots, some[i] = append(slots, uint32(first+i)), 0
+				slots = append(slots, uint32(first+i))
 			} else {
 				stalest = max(stalest, ticks)
 			}
@@ -138,88 +175,45 @@ func (x *raster) takeStale(harmless uint8) (slots []uint32) {
 	return slots
 }
 
-// retell tells again the stories that lack more than so many ticks.
-func (x *raster) retell(r *roster.Roster, h *holdings, harmless uint8) readiness {
-	var open []*summary.Set
-	var mappings []*mapping
-	for i, known := range x.sets[len(x.sets)-len(h.kept):] {
-		if h.kept[i].Open() {
-			open, mappings = append(open, h.kept[i]), append(mappings, known.mapping)
-		}
-	}
-	defer x.weedIfWorthIt()
-	changed := x.addNews(r, x.reader(open, mappings), x.takeStale(harmless))
-	if len(changed) == 0 {
-		return ready
-	}
-	if !h.whole {
-		for _, slot := range changed {
-			x.noteStale(slot, x.from)
-		}
-		return needsSets
-	}
-	mappings, fits := x.mappingsOf(h.kept)
-	if !fits {
-		return spent
-	}
-	in := x.reader(h.kept, mappings)
-	defer in.release()
-	for _, slot := range changed {
-		for _, half := range in.loaders {
-			half.load(slot, slot+1)
-		}
-		relay := in.tell(0)
-		x.edit(slot, member{x.numberOf(&in.story, 0), relay}, r.Hash(slot))
-	}
-	return ready
-}
-
-// addNews adds what a reader's sets say of some sessions to their stories, and releases the reader. It returns those whose
-// only view has got a second. Their stories have left out what did not matter until then, and must be told from all the sets.
-func (x *raster) addNews(r *roster.Roster, in *pageReader, slots []uint32) (changed []uint32) {
-	defer in.release()
-	var known story
-	var latest uint16
-	hashes := r.Hashes()
-	for _, slot := range slots {
-		was := x.member(slot)
-		x.read(was.story, &known)
-		for half, d := range in.loaders {
-			d.begin(slot, 1)
-			known.put(d.batch, half, was.relay)
-			d.loadInto(slot + 1)
-		}
-		relay := in.tell(0)
-		if known.subscription != 0 && in.subscription == 0 {
-			changed = append(changed, slot)
+// refresh mends the rows that may be wrong on more than so many ticks. Most need only what the open sets have added.
+func (x *raster) refresh(h *holdings, open []mapped, harmless uint8) readiness {
+	var all []mapped
+	state := ready
+	for _, slot := range x.staleRows(harmless) {
+		tick := pageLength - int(x.stale[slot])
+		news := clock.Span{From: x.time(tick), To: x.covers.To}
+		switch retold := x.unsettled.has(slot) || x.getsSecondView(slot, open, news); {
+		case !retold:
+			x.kept.noteEdit(&x.table, slot, tick)
+			x.addSession(slot, slot, open, news, x.noteAlone)
+		case !h.whole:
+			x.stalest, state = max(x.stalest, x.stale[slot]), needsSets
 			continue
+		default:
+			if all == nil {
+				var fits bool
+				if all, fits = x.mapAll(h.all()); !fits {
+					return spent
+				}
+			}
+			x.kept.noteEdit(&x.table, slot, tick)
+			x.clear(slot)
+			x.addSession(slot, slot, all, x.covers, x.noteAlone)
 		}
-		latest = x.numberOf(&in.story, latest)
-		x.edit(slot, member{latest, relay}, hashes[slot])
+		x.stale[slot] = 0
+		x.unsettled.set(slot, false)
 	}
-	return changed
+	return state
 }
 
-func (x *raster) edit(slot uint32, is member, hash [2]uint64) {
-	was := x.member(slot)
-	if is == was {
-		return
+// getsSecondView reports whether the news would give a session a second view. Its joined trails would then have to be taken apart.
+func (x *raster) getsSecondView(slot uint32, open []mapped, news clock.Span) (gets bool) {
+	only := x.views[slot]
+	if only.subscription == 0 || only == severalViews {
+		return false
 	}
-	x.total(was, hash, -1)
-	x.seat(slot, is, hash)
-	x.latest[x.edits%mostEdits] = edit{slot, was, is, hash}
-	x.edits++
-}
-
-// weedIfWorthIt drops the stories that nobody has any more, once they are a third of all. So those and a new one for each member fit in 16 bits.
-func (x *raster) weedIfWorthIt() {
-	if x.len() <= x.live+x.live/2+mostEdits {
-		return
+	for _, s := range open {
+		s.set.Watching.OfSession(slot, news, func(run *summary.Interval) { gets = gets || x.viewOf(s, run) != only })
 	}
-	numbers := x.weed()
-	for slot, old := range x.storyOf {
-		x.storyOf[slot] = numbers[old]
-	}
-	// The latest edits name stories that are gone, so no count may be mended by them.
-	x.edits += mostEdits + 1
+	return gets
 }

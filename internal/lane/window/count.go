@@ -5,20 +5,17 @@ import (
 	"slices"
 )
 
-// count is how many of a lane's sessions met each fate on each relay. Nearly all meet the same one, so it has
-// a number for each relay of that, and entries for the rest. Its lists are only ever appended to, so a copy of it stays as it is.
+// count is how many of a lane's sessions met each fate on each relay. A session may be spread over several fates, and
+// a fate may be listed twice. Its lists are only ever appended to, so a copy of it stays as it is.
 type count struct {
 	relays  *relayNames
 	senders []string // by number
 	fates   []fate
 	casts   []cast
-	// byRelay counts those who met the usual fate.
-	usual   uint32
-	byRelay []uint16
 	entries []share
 }
 
-// fate is all that a session adds to the counts of its relay.
+// fate is what a session adds to the counts of its relay.
 type fate struct {
 	// from and to are where its votes are among the casts.
 	from, to uint32
@@ -53,5 +50,5 @@ func (c *count) fateOf(s standing, casts []cast, guesses *[1 << 12]uint32) uint3
 
 func (c *count) bytes() int {
 	const fate, cast, share = 12, 4, 12
-	return fate*cap(c.fates) + cast*cap(c.casts) + 2*cap(c.byRelay) + share*cap(c.entries)
+	return fate*cap(c.fates) + cast*cap(c.casts) + share*cap(c.entries)
 }

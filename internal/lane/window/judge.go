@@ -18,11 +18,15 @@ type judge struct {
 	whole, around, aftermath Ticks
 	keyFrameTicks            int
 
-	tracks    []watchedTrack // by index
-	selectors [][]selector   // by subscription, once they are needed
+	tracks      []watchedTrack  // by index
+	firstTracks []*watchedTrack // by sender
+	alike       []bool          // by sender
+	selectors   [][]selector    // by subscription, once they are needed
 	// lasting holds those, and passing the selectors of the latest session that had several views.
 	lasting, passing selectorMemory
 	presences        []presence
+	// story is memory for that of the latest row.
+	story story
 	// casts has the votes of the latest finding.
 	casts []cast
 	// fates has, by a hash of a fate, its number in some count. It is only a guess, so it is never cleared.
@@ -51,7 +55,26 @@ func newJudge(p *Probe, l *legend) *judge {
 	for i, t := range l.tracks {
 		j.tracks = append(j.tracks, p.match(t, &l.streams.list[i]))
 	}
+	j.firstTracks = lengthened(j.firstTracks[:0], len(l.senders.list))
+	for i := range slices.Backward(j.tracks) {
+		j.firstTracks[j.tracks[i].sender()] = &j.tracks[i]
+	}
 	return j
+}
+
+// treatsAlike says, by sender, whether the probe gives the same answer if the signs on all their tracks are joined.
+func (j *judge) treatsAlike() []bool {
+	j.alike = lengthened(j.alike[:0], len(j.firstTracks))
+	for sender := range j.alike {
+		j.alike[sender] = true
+	}
+	for i := 0; i < len(j.tracks) && j.Roll == 0; i++ { // a roll call reads no signs
+		t := &j.tracks[i]
+		if first := j.firstTracks[t.sender()]; first.match != t.match || (first.idle^t.idle)&j.whole != 0 {
+			j.alike[t.sender()] = false
+		}
+	}
+	return j.alike
 }
 
 func (j *judge) release() {
@@ -81,11 +104,11 @@ func (c cast) sender() uint32 { return uint32(c >> 8) }
 
 func (c cast) vote() vote { return vote(c) }
 
-// finding is how a session fared, but for its votes. It holds for any other with the same story.
+// finding is how a session fared, but for its votes.
 type finding struct {
 	// hit is when it was losing one of the lost streams.
 	hit Ticks
-	// relay is the one under which it is counted, or noRelay if its story leaves that out.
+	// relay is the one under which it is counted.
 	relay uint32
 	standing
 	// onset is the tick of an affected session's first sharply placed trouble, or 64.
@@ -131,23 +154,35 @@ type attendance struct {
 	moved, sends   bool
 }
 
+// presence is when, on the ruler, a session had one view.
+type presence struct {
+	ticks Ticks
+	view
+}
+
 // attend is for a session that had one view.
 func (j *judge) attend(a *attendance, v view, ticks Ticks) {
 	a.selectors, a.reported, a.stay, a.relay = j.selectorsFor(v.subscription), ticks, ticks, v.relay
 	a.sends = j.legend.subscriptions[v.subscription].sends
 }
 
+// judgeRow judges one of the rows of a table whose page holds the ruler.
+func (j *judge) judgeRow(t *table, row uint32, found *finding) {
+	t.read(row, &j.story)
+	j.judge(&j.story, uint(t.tick(j.Ruler.Span.From)), found)
+}
+
 // judge judges a story on a ruler that begins at one of its ticks, and leaves its votes in j.casts.
 func (j *judge) judge(s *story, first uint, found *finding) {
 	var a attendance
 	if s.subscription != 0 {
-		j.attend(&a, view{s.subscription, noRelay}, s.reported.from(first)&j.whole)
+		j.attend(&a, s.view, s.reported.from(first)&j.whole)
 	} else {
 		j.joinStints(&a, s.stints, first)
 	}
 	casts := j.casts[:0]
 	if a.reported&j.Core == 0 {
-		*found, j.casts = finding{relay: noRelay}, casts
+		*found, j.casts = finding{}, casts
 		return
 	}
 	if j.Roll != 0 {
@@ -158,32 +193,20 @@ func (j *judge) judge(s *story, first uint, found *finding) {
 	worst, trails := leftOut, s.trails
 	for i := range a.selectors {
 		ch := &a.selectors[i]
-		class, v := ch.spared, vote(1)<<(ch.spared%8)
+		class, v := ch.spared, vote(bit(ch.spared != unseen))<<(ch.spared%8)
 		var t traces
 		if len(trails) > 0 && trails[0].track.sender() <= ch.sender || a.reported != j.whole || a.moved {
-			if ch.simple && s.subscription != 0 {
-				trails = ch.joinSimply(trails, first, a.reported, &t)
-			} else {
-				trails = ch.join(trails, first, a.reported, &t)
-			}
+			trails = ch.join(trails, first, a.reported, &t)
 			if a.moved {
 				// Whoever got away sooner was hit for less long, by the same fault.
 				t.watched &= a.stay
 			}
-			saw := ch.steady
-			if saw.watched != t.watched {
-				saw = j.sightOf(t.watched, ch.unsent)
-			}
-			class, v = j.classify(saw, t.touched, t.heavy, t.sharp, t.starved)
+			class, v = j.voteOn(ch, &t)
 		}
-		if class == unseen {
-			if !ch.lost && (t.quiet&j.Core).Len() >= max(1, j.Need) {
-				casts = append(casts, castOf(ch.sender, 1<<silentCounter))
-			}
-			continue
+		if v != 0 {
+			casts = append(casts, castOf(ch.sender, v))
 		}
-		casts = append(casts, castOf(ch.sender, v))
-		if ch.lost {
+		if ch.lost && class != unseen {
 			// This too has no branch on the class.
 			struck := bit(class >= Later)
 			worst, hit, onset = max(worst, spared+status(struck)), hit|t.heavy, onset|t.sharp&-Ticks(struck)
@@ -199,6 +222,16 @@ func (j *judge) judge(s *story, first uint, found *finding) {
 	case a.stay&j.aftermath != 0:
 		found.sequel = stayed
 	}
+}
+
+// voteOn judges a session's traces on one sender. The vote may be empty.
+func (j *judge) voteOn(ch *selector, t *traces) (Class, vote) {
+	class, v := j.classify(j.sightFor(ch, t.watched), t.touched, t.heavy, t.sharp, t.starved)
+	if class != unseen {
+		return class, v
+	}
+	silent := !ch.lost && (t.quiet&j.Core).Len() >= max(1, j.Need)
+	return unseen, vote(bit(silent)) << silentCounter
 }
 
 // bit is 1 for true, and compiles without a branch.
@@ -223,8 +256,8 @@ func (j *judge) joinStints(a *attendance, stints []stint, first uint) {
 	case len(j.presences) == 1:
 		j.attend(a, j.presences[0].view, a.reported)
 		return
-	case j.presences[0].relay == noRelay:
-		a.relay, a.stay = noRelay, a.reported
+	case !slices.ContainsFunc(j.presences, func(p presence) bool { return p.relay != j.presences[0].relay }):
+		a.relay, a.stay = j.presences[0].relay, a.reported
 	default:
 		a.relay, a.stay, a.moved = j.locate(j.presences)
 	}
@@ -280,6 +313,14 @@ type sight struct {
 	traits uint8
 }
 
+// sightFor is sightOf on a selector's streams. Most sessions have the steady one, on the ticks that matter.
+func (j *judge) sightFor(ch *selector, watched Ticks) sight {
+	if (watched^ch.steady.watched)&(j.around|j.Core|j.Opening) == 0 {
+		return ch.steady
+	}
+	return j.sightOf(watched, ch.unsent)
+}
+
 // sightOf also takes the ticks on which the sender had nothing to send on any of the streams.
 func (j *judge) sightOf(watched, unsent Ticks) sight {
 	seen := watched & j.Core
@@ -309,7 +350,7 @@ const (
 	everTouched
 )
 
-// classes is a table because the processor cannot foresee a straggler's class, and a probe of a million viewers judges 20,000 of them.
+// classes is a table because the processor cannot foresee a straggler's class.
 var classes = func() (table [256]Class) {
 	for traits := range table {
 		has := func(all uint8) bool { return uint8(traits)&all == all }

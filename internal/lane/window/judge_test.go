@@ -47,9 +47,9 @@ func TestTheJudgeKeepsToThePlainRule(t *testing.T) {
 			reported, touched := ^(run() * Ticks(dice.IntN(2))), run()
 			heavy := touched &^ run()
 			sharp, starved := heavy&run(), touched&run()
-			s := story{subscription: 1, reported: pageTicks{reported}}
+			s := story{view: view{subscription: 1}, reported: pageTicks{reported}}
 			if touched != 0 {
-				s.trails = []trail{{touched: pageTicks{touched}, heavy: pageTicks{heavy}, sharp: pageTicks{sharp}, starved: pageTicks{starved}}}
+				s.trails = []trail{{touched: pageTicks{touched}, grades: grades{pageTicks{heavy}, pageTicks{sharp}, pageTicks{starved}}}}
 			}
 			watched := reported &^ idle
 			v := plainVote(j, traces{watched: watched, touched: touched & watched, heavy: heavy & watched, sharp: sharp & watched, starved: starved & watched}, idle)

@@ -1,93 +1,193 @@
 package window
 
 import (
+	"cmp"
 	"encoding/binary"
-	"hash/maphash"
+	"math"
 	"slices"
+	"sort"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/roster"
 	"example.com/freezeframe/internal/lib/varint"
 )
 
-// keptPartials is a raster's counts for the probes that come again and again, as those on a shared fault do.
-type keptPartials struct {
-	// hashes has those of the kept ones' keys, which spares a look at any other.
-	hashes []uint32
-	kept   []*keptPartial
-	uses   uint64
-	// bytes is what the kept ones took when they were counted.
+// keptCounts is a raster's counts of all its rows. Those whom one fault hit ask a few hundred distinct probes between them,
+// so most probes find theirs here. Late reports keep changing rows, and each count is mended by the edits since its last use.
+type keptCounts struct {
+	byKey *simplelru.LRU[string, *keptCount]
+	// bytes is the memory of the counts and of the edits.
 	bytes int
+	// edits counts the changes of rows. The latest are logged by the first tick that they concern, so that
+	// the flood of reports on the present does not push out the few that bear on a probe of the past.
+	edits int
+	logs  [pageLength / logTicks]editLog
 }
 
-// mostKept bounds a raster's counts, and mostOnTrial those of them that have been asked for only once. A straggler's probe comes once or twice.
-const mostKept, mostOnTrial = 64, 4
+const (
+	// mostKeptBytes is about 200 counts of a full lane.
+	mostKeptBytes = 4 << 20
+	// A log is for logTicks ticks, and holds mostEdits. To mend a count by many more would cost as much as counting again.
+	logTicks, mostEdits = 8, 256
+	// mostAmendments bounds the shares that mending adds to a count, each of which travels with every answer.
+	mostAmendments = 512
+	// mostKeptWitnesses is as many as a verdict lists.
+	mostKeptWitnesses = 100
+)
 
-// keptPartial is a count that was made after so many of the raster's edits, and has been mended up to so many.
-type keptPartial struct {
+// editLog has each of its latest edits at the number of those before it, modulo mostEdits.
+type editLog struct {
+	latest []edit
+	logged int
+	// lacksBefore is one more than the number of the last edit that it has dropped.
+	lacksBefore int
+}
+
+// edit says that a row may have changed from a tick on.
+type edit struct {
+	number, tick int
+	slot         uint32
+	was          story
+}
+
+// keptCount is a count that is right but for the edits from number mended on.
+type keptCount struct {
 	*partial
-	key          string
-	made, mended int
-	used         uint64
-	repeated     bool
-	// witnesses, if set, is a full list for a probe to which no session is special.
+	mended int
+	// counted is how many shares it had before it was mended.
+	counted int
+	// witnesses is the first mostKeptWitnesses, if listed is set. It is shared with answers, and so is never changed.
 	witnesses []verdict.Witness
+	listed    bool
 	bytes     int
 }
 
-var keySeed = maphash.MakeSeed()
-
-// find returns the place for a probe's count, which may be empty.
-func (ps *keptPartials) find(p *Probe) *keptPartial {
-	key := p.appendKey(make([]byte, 0, 256))
-	hash := uint32(maphash.Bytes(keySeed, key))
-	ps.uses++
-	if i := slices.Index(ps.hashes, hash); i >= 0 && ps.kept[i].key == string(key) {
-		ps.kept[i].used, ps.kept[i].repeated = ps.uses, true
-		return ps.kept[i]
+// noteEdit must come before a row changes.
+func (ks *keptCounts) noteEdit(t *table, slot uint32, tick int) {
+	const editBytes = 320
+	if ks.byKey == nil {
+		return
 	}
-	ps.makeRoom()
-	fresh := &keptPartial{key: string(key), used: ps.uses}
-	ps.hashes, ps.kept = append(ps.hashes, hash), append(ps.kept, fresh)
-	return fresh
+	log := &ks.logs[tick/logTicks]
+	if log.logged < mostEdits {
+		log.latest, ks.bytes = append(log.latest, edit{number: -1}), ks.bytes+editBytes
+	}
+	e := &log.latest[log.logged%mostEdits]
+	log.logged, log.lacksBefore = log.logged+1, e.number+1
+	e.number, e.tick, e.slot = ks.edits, tick, slot
+	t.read(slot, &e.was)
+	ks.edits++
 }
 
-// makeRoom drops the counts that have gone unused for long and, where there are too many, the one that has for longest.
-func (ps *keptPartials) makeRoom() {
-	const long = 16 * mostKept
-	oldest, firstOnTrial, onTrial := 0, 0, 0
-	for i, k := range slices.Backward(ps.kept) {
-		if k.used < ps.kept[oldest].used {
-			oldest = i
+// countFor returns the count of all rows for a judge's probe.
+func (ks *keptCounts) countFor(j *judge, t *table, r *roster.Roster) *keptCount {
+	if ks.byKey == nil {
+		ks.byKey, _ = simplelru.NewLRU(math.MaxInt, func(_ string, gone *keptCount) { ks.bytes -= gone.bytes }) // fails only for a size of zero
+	}
+	key := string(j.appendKey(make([]byte, 0, 256)))
+	k, found := ks.byKey.Get(key)
+	if !found {
+		k = new(keptCount)
+		ks.byKey.Add(key, k)
+	}
+	if !found || !ks.mend(k, j, t, r) {
+		const usualFates, usualShares = 64, 256
+		k.partial = &partial{count: count{fates: make([]fate, 0, usualFates), casts: make([]cast, 0, usualFates), entries: make([]share, 0, usualShares)}}
+		j.countAll(t, r.Hashes(), k.partial)
+		k.counted, k.listed = len(k.entries), false
+	}
+	const witnessesBytes = 40 * mostKeptWitnesses
+	bytes := len(key) + k.partial.bytes() + witnessesBytes
+	k.mended, k.bytes, ks.bytes = ks.edits, bytes, ks.bytes+bytes-k.bytes
+	for ks.bytes > mostKeptBytes && ks.byKey.Len() > 1 {
+		ks.byKey.RemoveOldest()
+	}
+	return k
+}
+
+// mend brings a count up to date, unless that cannot be done or does not pay.
+func (ks *keptCounts) mend(k *keptCount, j *judge, t *table, r *roster.Roster) (mended bool) {
+	edits, complete := ks.editsSince(k.mended, t.tick(j.Ruler.Span.To))
+	if !complete || len(k.entries) > k.counted+mostAmendments {
+		return false
+	}
+	first := uint(t.tick(j.Ruler.Span.From))
+	var was, is finding
+	var casts []cast
+	for _, e := range edits {
+		j.judgeRow(t, e.slot, &is)
+		casts = append(casts[:0], j.casts...)
+		j.judge(&e.was, first, &was)
+		if was == is && slices.Equal(casts, j.casts) {
+			continue
 		}
-		if !k.repeated {
-			firstOnTrial, onTrial = i, onTrial+1
+		k.add(j, &was, e.slot, r.Hash(e.slot), -1)
+		j.casts = append(j.casts[:0], casts...)
+		k.add(j, &is, e.slot, r.Hash(e.slot), 1)
+		k.setStatus(e.slot, is.status)
+		if was.status != is.status && k.wouldList(r.ID(e.slot)) {
+			k.listed = false
 		}
 	}
-	switch {
-	case len(ps.kept) > 0 && ps.kept[oldest].used+long < ps.uses:
-		ps.drop(oldest)
-		ps.makeRoom()
-	case onTrial >= mostOnTrial:
-		ps.drop(firstOnTrial)
-	case len(ps.kept) == mostKept:
-		ps.drop(oldest)
+	return true
+}
+
+// editsSince returns each row's first edit, from a number on, of the ticks before end.
+func (ks *keptCounts) editsSince(number, end int) (edits []*edit, complete bool) {
+	for i := 0; i*logTicks < end && number < ks.edits; i++ {
+		log := &ks.logs[i]
+		if log.lacksBefore > number {
+			return nil, false
+		}
+		for n := log.logged - 1; n >= log.logged-len(log.latest); n-- {
+			e := &log.latest[n%mostEdits]
+			if e.number < number {
+				break
+			}
+			if e.tick < end {
+				edits = append(edits, e)
+			}
+		}
 	}
+	slices.SortFunc(edits, func(a, b *edit) int { return cmp.Or(cmp.Compare(a.slot, b.slot), cmp.Compare(a.number, b.number)) })
+	return slices.CompactFunc(edits, func(a, b *edit) bool { return a.slot == b.slot }), true
 }
 
-func (ps *keptPartials) drop(i int) {
-	ps.bytes -= ps.kept[i].bytes
-	ps.hashes, ps.kept = slices.Delete(ps.hashes, i, i+1), slices.Delete(ps.kept, i, i+1)
+// wouldList reports whether a session would be among the kept witnesses, if it were one.
+func (k *keptCount) wouldList(session string) bool {
+	return len(k.witnesses) < mostKeptWitnesses || session <= k.witnesses[mostKeptWitnesses-1].Session
 }
 
-// fill keeps a count that was made after so many edits.
-func (ps *keptPartials) fill(k *keptPartial, p *partial, edits int) {
-	const witnessesBytes = 4096
-	bytes := len(k.key) + p.bytes() + witnessesBytes
-	ps.bytes += bytes - k.bytes
-	k.partial, k.made, k.mended, k.bytes, k.witnesses = p, edits, edits, bytes, nil
+// listWitnesses takes the statuses of the sessions that are special to the probe.
+func (k *keptCount) listWitnesses(a *asking, special map[uint32]status) {
+	limit := a.answer.Limit
+	if limit == 0 {
+		return
+	}
+	if !k.listed {
+		k.witnesses, k.listed = firstWitnesses(a.roster, mostKeptWitnesses, "", k.witnessed), true
+	}
+	serves := limit <= mostKeptWitnesses
+	for slot, is := range special {
+		differs := max(is, leftOut) != max(k.witnessed(slot), leftOut)
+		serves = serves && !(differs && k.wouldList(a.roster.ID(slot)))
+	}
+	if serves {
+		before := sort.Search(min(limit, len(k.witnesses)), func(i int) bool { return a.bar != "" && k.witnesses[i].Session > a.bar })
+		a.answer.Witnesses = k.witnesses[:before:before]
+		return
+	}
+	a.answer.Witnesses = firstWitnesses(a.roster, limit, a.bar, func(slot uint32) status {
+		if status, is := special[slot]; is {
+			return status
+		}
+		return k.witnessed(slot)
+	})
 }
 
-// appendKey appends all that a count of a raster's members depends on.
+// appendKey appends all that a count of a raster's rows depends on.
 func (p *Probe) appendKey(key []byte) []byte {
 	key = binary.AppendVarint(binary.AppendVarint(key, p.Ruler.Span.From), p.Ruler.Span.Length())
 	for _, n := range [...]Ticks{p.Core, p.Opening, p.Lead, p.Roll, Ticks(p.Need), Ticks(p.Slack)} {
@@ -96,10 +196,7 @@ func (p *Probe) appendKey(key []byte) []byte {
 	for i := range p.Streams {
 		s := &p.Streams[i]
 		key = binary.AppendUvarint(varint.AppendBytes(varint.AppendBytes(key, s.From), s.Track), uint64(s.Idle))
-		key = append(key, byte(s.Kind), 0)
-		if s.Lost {
-			key[len(key)-1] = 1
-		}
+		key = append(key, byte(s.Kind), bit(s.Lost))
 	}
 	return key
 }

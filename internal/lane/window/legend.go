@@ -30,9 +30,6 @@ func (t track) sender() uint32 { return uint32(t >> 32) }
 
 func (t track) index() uint32 { return uint32(t) }
 
-// senderBit stands for the track's sender in a set of them that may hold too many.
-func (t track) senderBit() uint64 { return 1 << (t.sender() % 64) }
-
 // subscription is a shape without its relay.
 type subscription struct {
 	sends  bool

@@ -15,8 +15,6 @@ type ownSessions struct {
 	// slots has them all, in order.
 	slots   []uint32
 	skipped []uint32
-	// near is the number of the probe's relay.
-	near uint32
 
 	ballots   []ballot
 	casts     []cast
@@ -29,8 +27,8 @@ type ballot struct {
 	from, to  int
 }
 
-func (p *Probe) ownSessions(r *roster.Roster, near uint32) ownSessions {
-	own := ownSessions{roster: r, near: near}
+func (p *Probe) ownSessions(r *roster.Roster) ownSessions {
+	own := ownSessions{roster: r}
 	for _, participant := range p.Named {
 		own.slots = append(own.slots, r.Of(participant)...)
 	}
@@ -58,9 +56,6 @@ func (own *ownSessions) count(p *partial, j *judge, f *finding, slot uint32, has
 		}
 	}
 	p.add(j, f, slot, hash, 1)
-	if f.relay == own.near {
-		p.addHit(f, 1)
-	}
 	return f.status
 }
 

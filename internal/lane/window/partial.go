@@ -10,41 +10,43 @@ import (
 // partial is how some sessions fared, in a legend's terms. Everything in it is a sum, so a session can be counted out again.
 type partial struct {
 	count
-	// changes is, for each tick, how many more sessions were hit than in the one before.
+	// changes is, for each tick, how many more sessions were hit than in the one before. Edges has the same by relay.
 	changes, onsets Histogram
+	edges           []edge
 	sum             verdict.WitnessSum
 	sources         []sending
-	// hits is when some sessions were hit, and on which relay: those that answer is not told of in another way.
-	hits []relayHit
-	// statuses and hitOf are by story, for those that a raster had when it was counted.
-	statuses []status
-	hitOf    []Ticks
+	// compared and affected have the witnesses' slots, if it is of a whole lane.
+	compared, affected rowSet
 }
 
 // sending is a session that was sending through a relay.
 type sending struct{ slot, relay uint32 }
 
-type relayHit struct {
-	hit      Ticks
-	relay    uint32
-	sessions int32
+// edge is how many more sessions on a relay were hit in a tick than in the one before.
+type edge struct {
+	relay, tick uint32
+	sessions    int32
 }
 
-// clone returns a copy that can be counted on without a change to p.
-func (p *partial) clone() *partial {
-	c := *p
-	c.fates, c.casts, c.entries = slices.Clip(p.fates), slices.Clip(p.casts), slices.Clip(p.entries)
-	c.sources, c.hits = slices.Clone(p.sources), slices.Clip(p.hits)
-	return &c
-}
-
-// add counts a session in, or out if n is -1. It must be the one that was judged last, and its finding must have a relay.
+// add counts a session in, or out if n is -1. It must be the one that was judged last.
 func (p *partial) add(j *judge, f *finding, slot uint32, hash [2]uint64, n int32) {
 	if f.status == absent {
 		return
 	}
-	p.addShare(f.relay, p.fateOf(f.standing, j.casts, &j.fates), n)
-	p.addTimes(f, n)
+	if fate := p.fateOf(f.standing, j.casts, &j.fates); !p.fates[fate].empty() {
+		p.entries = append(p.entries, share{f.relay, fate, n})
+	}
+	p.addAllButShare(f, slot, hash, n)
+}
+
+func (p *partial) addAllButShare(f *finding, slot uint32, hash [2]uint64, n int32) {
+	p.changes.addEdges(f.hit, n)
+	for edges, sessions := f.hit^f.hit<<1, n; edges != 0; edges, sessions = edges&(edges-1), -sessions {
+		p.edges = append(p.edges, edge{f.relay, uint32(edges.First()), sessions})
+	}
+	if f.status == affected && int(f.onset) < len(p.onsets) {
+		p.onsets[f.onset] += n
+	}
 	if f.status >= spared {
 		addWitness(&p.sum, hash, f.status == affected, n)
 	}
@@ -55,25 +57,40 @@ func (p *partial) add(j *judge, f *finding, slot uint32, hash [2]uint64, n int32
 	}
 }
 
-func (p *partial) addShare(relay, fate uint32, n int32) {
-	if !p.fates[fate].empty() {
-		p.entries = append(p.entries, share{relay, fate, n})
+// addWitness adds a witness to a sum n times, which may be -1.
+func addWitness(sum *verdict.WitnessSum, hash [2]uint64, affected bool, n int32) {
+	var one verdict.WitnessSum
+	one.Add(hash, affected)
+	sum[0] += one[0] * uint64(n)
+	sum[1] += one[1] * uint64(n)
+}
+
+func (p *partial) addEdgesOn(relay uint32, changes *Histogram) {
+	p.changes.add(changes)
+	for tick, n := range changes {
+		if n != 0 {
+			p.edges = append(p.edges, edge{relay, uint32(tick), n})
+		}
 	}
 }
 
-// addTimes counts when n sessions were hit.
-func (p *partial) addTimes(f *finding, n int32) {
-	p.changes.addEdges(f.hit, n)
-	if f.status == affected && int(f.onset) < len(p.onsets) {
-		p.onsets[f.onset] += n
-	}
+func (p *partial) setStatus(slot uint32, s status) {
+	p.compared, p.affected = p.compared.forRows(int(slot)+1), p.affected.forRows(int(slot)+1)
+	p.compared.set(slot, s >= spared)
+	p.affected.set(slot, s == affected)
 }
 
-func (p *partial) addHit(f *finding, n int32) {
-	if f.hit != 0 {
-		p.hits = append(p.hits, relayHit{f.hit, f.relay, n})
+// witnessed returns the status of a witness, and absent for anybody else.
+func (p *partial) witnessed(slot uint32) status {
+	if !p.compared.has(slot) {
+		return absent
 	}
+	return spared + status(bit(p.affected.has(slot)))
 }
+
+// amendment returns an empty count, in which some of p's sessions can be counted out and in again without a change to p.
+// It takes over the sources, which are a list and no sum.
+func (p *partial) amendment() *partial { return &partial{sources: slices.Clone(p.sources)} }
 
 // addEdges notes only where each run of ticks starts and ends.
 func (h *Histogram) addEdges(hit Ticks, n int32) {
@@ -97,38 +114,36 @@ func (h *Histogram) sumUp() {
 	}
 }
 
-// answer fills in all but the witnesses. The answer's Near must have the changes on the probe's relay that are not among the hits.
-func (p *partial) answer(a *ProbeAnswer, l *legend, near uint32, r *roster.Roster) {
-	c := p.count
-	c.relays, c.senders = l.relays, l.senders.list
-	a.counts, a.Onsets, a.All, a.Sum = []*count{&c}, p.onsets, p.changes, p.sum
-	for _, one := range p.hits {
-		if one.relay == near {
-			a.Near.addEdges(one.hit, one.sessions)
+// answer fills in all but the witnesses, from a count and any amendment of it.
+func (j *judge) answer(a *ProbeAnswer, r *roster.Roster, parts ...*partial) {
+	l := j.legend
+	near, anybodyNear := l.relays.find(j.Near)
+	for _, p := range parts {
+		c := p.count
+		c.relays, c.senders = l.relays, l.senders.list
+		a.counts = append(a.counts, &c)
+		a.Onsets.add(&p.onsets)
+		a.All.add(&p.changes)
+		a.Sum.Merge(p.sum)
+		for _, e := range p.edges {
+			if anybodyNear && e.relay == near {
+				a.Near[e.tick%rulerTicks] += e.sessions
+			}
 		}
 	}
 	a.All.sumUp()
 	a.Near.sumUp()
-	if len(p.sources) == 0 {
-		return
-	}
 	relays := l.relays.list()
-	for _, s := range p.sources {
+	for _, s := range parts[len(parts)-1].sources {
 		a.Sources = append(a.Sources, Source{r.Participant(s.slot), relays[s.relay]})
 	}
-	sortBy(a.Sources, compareSources)
-	a.Sources = slices.Compact(a.Sources)
-}
-
-// near returns the number of the probe's relay, or noRelay if nobody was on it.
-func (j *judge) near() uint32 {
-	if number, known := j.legend.relays.find(j.Near); known {
-		return number
+	if len(a.Sources) > 1 {
+		sortBy(a.Sources, compareSources)
+		a.Sources = slices.Compact(a.Sources)
 	}
-	return noRelay
 }
 
 func (p *partial) bytes() int {
-	const fixed, source, hit = 768, 8, 16
-	return fixed + p.count.bytes() + source*cap(p.sources) + hit*cap(p.hits) + 9*cap(p.statuses)
+	const fixed, source, edge = 768, 8, 12
+	return fixed + p.count.bytes() + source*cap(p.sources) + edge*cap(p.edges) + 8*(cap(p.compared)+cap(p.affected))
 }

@@ -62,8 +62,6 @@ type selector struct {
 	// steady is the sight of a session that reported throughout, and spared its class if it has no sign on them.
 	steady sight
 	spared Class
-	// simple says that it has all of the sender's tracks, that the probe vouches for them, and that they count on the same ticks.
-	simple bool
 }
 
 // watch notes that a session took in a subscription's tracks during some ticks.
@@ -109,7 +107,6 @@ func (j *judge) selectorOf(tracks []watchedTrack, reported Ticks) selector {
 	// A sibling track says nothing of the lost one: audio survives much that video does not.
 	ch.tracks = slices.DeleteFunc(tracks, func(t watchedTrack) bool { return t.match != best || best == sibling })
 	var watched Ticks
-	ch.simple = len(ch.tracks) == len(tracks)
 	for i := range ch.tracks {
 		t := &ch.tracks[i]
 		if away := reported &^ t.ticks; away != 0 && t.picture {
@@ -117,26 +114,10 @@ func (j *judge) selectorOf(tracks []watchedTrack, reported Ticks) selector {
 			t.ticks &^= away.prolong(j.keyFrameTicks)
 		}
 		ch.unsent, watched = ch.unsent&t.idle, watched|t.ticks&^t.idle
-		ch.simple = ch.simple && t.vouched && t.ticks&^t.idle == ch.tracks[0].ticks&^ch.tracks[0].idle
 	}
 	ch.steady = j.sightOf(watched, ch.unsent)
 	ch.spared, _ = j.classify(ch.steady, 0, 0, 0, 0)
 	return ch
-}
-
-// joinSimply is join for a simple selector, and trails that are on no other of the sender's tracks.
-func (ch *selector) joinSimply(trails []trail, first uint, reported Ticks, all *traces) []trail {
-	var touched, heavy, sharp, starved Ticks
-	for ; len(trails) > 0 && trails[0].track.sender() <= ch.sender; trails = trails[1:] {
-		if s := &trails[0]; s.track.sender() == ch.sender {
-			touched, heavy = touched|s.touched.from(first), heavy|s.heavy.from(first)
-			sharp, starved = sharp|s.sharp.from(first), starved|s.starved.from(first)
-		}
-	}
-	counted := ch.tracks[0].ticks & reported &^ ch.tracks[0].idle
-	all.watched = counted
-	all.touched, all.heavy, all.sharp, all.starved = touched&counted, heavy&counted, sharp&counted, starved&counted
-	return trails
 }
 
 // join joins a session's signs on the tracks of a selector, on a ruler that begins at one of a page's ticks.
@@ -150,7 +131,7 @@ func (ch *selector) join(trails []trail, first uint, reported Ticks, all *traces
 			switch s := &trails[0]; {
 			case s.track != t.track:
 			case s.quiet && !t.vouched:
-				silent = s.touched.from(first)
+				silent |= s.touched.from(first)
 			default:
 				// If the probe knows that the sender was sending, silence is a loss too.
 				touched, heavy = touched|counted&s.touched.from(first), heavy|counted&s.heavy.from(first)

@@ -8,7 +8,7 @@ import (
 	"example.com/freezeframe/internal/lib/varint"
 )
 
-// sheet is the sum of some lanes' counts, as it travels. It takes about a byte for each session that did not meet the usual fate.
+// sheet is the sum of some lanes' counts, as it travels.
 //
 // It has the senders' names; the fates, each as its status, its sequel and a list of casts; and a line for each relay, in order of name.
 // A line is the name and, as a string of bytes, the relay's shares: twice the number of a fate, plus one if a signed number
@@ -92,14 +92,13 @@ func (l *fateList) read(r *varint.Reader) {
 // adder adds up the counts of lanes that number their relays alike. Its memory is reused.
 type adder struct {
 	fateList
-	// columns has the sums of the counts' byRelay, one after another, and usuals says of which fates.
-	usuals  []uint32
-	columns []int32
 	// sorted has the entries by relay, and starts says where each relay's begin.
 	sorted []sortedShare
 	starts []uint32
-	line   []byte
-	out    []byte
+	// sessions adds up one relay's entries, by fate.
+	sessions []int32
+	line     []byte
+	out      []byte
 }
 
 type sortedShare struct {
@@ -138,14 +137,16 @@ func (a *adder) addUp(counts []*count) sheet {
 		}
 	}
 	a.sort(counts, len(names))
+	a.sessions = lengthened(a.sessions[:0], len(a.fates))
 	out, line := a.append(a.out[:0]), a.line
 	for _, relay := range order {
 		line = line[:0]
-		for i, usual := range a.usuals {
-			line = appendShare(line, usual, a.columns[i*len(names)+int(relay)])
+		shares := a.sorted[a.starts[relay]:a.starts[relay+1]]
+		for _, e := range shares {
+			a.sessions[e.fate] += e.sessions
 		}
-		for _, e := range a.sorted[a.starts[relay]:a.starts[relay+1]] {
-			line = appendShare(line, e.fate, e.sessions)
+		for _, e := range shares {
+			line, a.sessions[e.fate] = appendShare(line, e.fate, a.sessions[e.fate]), 0
 		}
 		if len(line) > 0 {
 			out = varint.AppendBytes(varint.AppendBytes(out, names[relay]), line)
@@ -155,7 +156,7 @@ func (a *adder) addUp(counts []*count) sheet {
 	return slices.Clone(out)
 }
 
-// sort adds up the counts' usual fates, and puts their entries in order of relay.
+// sort puts the counts' entries in order of relay.
 func (a *adder) sort(counts []*count, relays int) {
 	// Until the entries are in place, the start after a relay's own is where its next one goes.
 	starts := lengthened(a.starts[:0], relays+2)
@@ -168,28 +169,12 @@ func (a *adder) sort(counts []*count, relays int) {
 		starts[i] += starts[i-1]
 	}
 	sorted, numbers := slices.Grow(a.sorted[:0], int(starts[relays+1]))[:starts[relays+1]], a.numbers
-	a.usuals, a.columns = a.usuals[:0], a.columns[:0]
 	for _, c := range counts {
 		for _, e := range c.entries {
 			sorted[starts[e.relay+1]] = sortedShare{numbers[e.fate], e.sessions}
 			starts[e.relay+1]++
 		}
-		if len(c.byRelay) > 0 {
-			column := a.columnOf(numbers[c.usual], relays)[:len(c.byRelay)]
-			for relay, n := range c.byRelay {
-				column[relay] += int32(n)
-			}
-		}
 		numbers = numbers[len(c.fates):]
 	}
 	a.starts, a.sorted = starts, sorted
-}
-
-func (a *adder) columnOf(usual uint32, relays int) []int32 {
-	i := slices.Index(a.usuals, usual)
-	if i < 0 {
-		i = len(a.usuals)
-		a.usuals, a.columns = append(a.usuals, usual), lengthened(a.columns, (i+1)*relays)
-	}
-	return a.columns[i*relays:][:relays]
 }
