@@ -137,8 +137,8 @@ func (m *ScanCache) placeOf(key placeKey) *place {
 
 // plan answers a probe if that needs nothing but a raster, and otherwise notes where its raster is or would be.
 func (m *ScanCache) plan(a *asking, lane Caching) {
-	page, aligned := pageOf(a.probe.Ruler)
-	if !aligned || a.probe.Core == 0 {
+	page, fits := pageOf(a.probe.Ruler)
+	if !fits || a.probe.Core == 0 {
 		return
 	}
 	a.place = m.placeOf(placeKey{roster: weak.Make(a.roster), page: page})

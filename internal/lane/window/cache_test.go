@@ -56,9 +56,9 @@ func (l *cachingLane) ask(q *Query, sofar *Answer) *Answer {
 
 // rasterFor returns the raster of a probe's page in which all tracks are joined, if there is one.
 func (l *cachingLane) rasterFor(p *Probe) *raster {
-	page, aligned := pageOf(p.Ruler)
+	page, fits := pageOf(p.Ruler)
 	at, known := l.cache.places.Get(placeKey{roster: weak.Make(l.roster), page: page})
-	if !known || !aligned {
+	if !known || !fits {
 		return nil
 	}
 	at.mu.Lock()
@@ -362,6 +362,7 @@ func variantOf(p Probe, dice *rand.Rand) Probe {
 		func() { p.Lead = 0 },
 		func() { p.Need = 1 },
 		func() { p.Ruler.Span.To -= 100 },
+		func() { p.Ruler.Span.From += 100 },
 		func() { p.Slack += 3 },
 		func() { p.Streams[0].Idle = p.Core },
 		func() { p.Streams[0].Idle = 0 },

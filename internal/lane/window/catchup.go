@@ -73,7 +73,7 @@ func (x *raster) catchUp(r *roster.Roster, h *holdings, until int64) readiness {
 	}
 	x.notePassing(h.passing)
 	state := ready
-	if harmless := uint8(pageLength - x.tick(until)); x.stalest > harmless {
+	if harmless := uint8(pageLength - x.ticksBefore(until)); x.stalest > harmless {
 		state = x.refresh(h, open, harmless)
 	}
 	if len(x.relays.list()) > 2*mostRelays {
@@ -147,7 +147,7 @@ func (x *raster) unsettle(slot uint32, from int64) {
 
 func (x *raster) noteStale(slot uint32, from int64) {
 	if int(slot) < len(x.stale) {
-		ticks := uint8(pageLength - x.tick(max(from, x.from)))
+		ticks := uint8(pageLength - x.tick(max(from, x.covers.From)))
 		x.stale[slot], x.stalest = max(x.stale[slot], ticks), max(x.stalest, ticks)
 	}
 }

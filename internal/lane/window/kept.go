@@ -109,7 +109,7 @@ func (ks *keptCounts) countFor(j *judge, t *table, r *roster.Roster) *keptCount 
 
 // mend brings a count up to date, unless that cannot be done or does not pay.
 func (ks *keptCounts) mend(k *keptCount, j *judge, t *table, r *roster.Roster) (mended bool) {
-	edits, complete := ks.editsSince(k.mended, t.tick(j.Ruler.Span.To))
+	edits, complete := ks.editsSince(k.mended, t.ticksBefore(j.Ruler.Span.To))
 	if !complete || len(k.entries) > k.counted+mostAmendments {
 		return false
 	}

@@ -50,7 +50,7 @@ type source struct {
 // newRaster returns nil if the sets name too much. The holdings must be whole.
 func newRaster(p page, apart senderSet, relays *relayNames, r *roster.Roster, h *holdings) *raster {
 	x := &raster{apart: apart}
-	x.reset(newLegend(relays), p, p.span())
+	x.reset(newLegend(relays), p)
 	sets, fits := x.mapAll(h.all())
 	if !fits {
 		return nil
@@ -196,8 +196,8 @@ func (x *raster) mayBeOn(m *Moment) (slots []uint32) {
 	if !known {
 		return nil
 	}
-	at := x.ticks(m.At, m.At+1)
-	holds := func(ticks *pageTicks) bool { return ticks[0]&at[0]|ticks[1]&at[1] != 0 }
+	first, second := x.ticks(m.At, m.At+1)
+	holds := func(ticks *pageTicks) bool { return ticks[0]&first|ticks[1]&second != 0 }
 	for slot, v := range x.views {
 		if v.relay == relay && holds(&x.reported[slot]) {
 			slots = append(slots, uint32(slot))

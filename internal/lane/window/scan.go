@@ -79,7 +79,7 @@ var spareTables = sync.Pool{New: func() any { return new(table) }}
 // tableFor returns an empty table of a probe's ruler. The legend must have all its tracks, and the table must be released.
 func tableFor(p *Probe, l *legend, rows int) *table {
 	t := spareTables.Get().(*table)
-	t.reset(l, page{p.Ruler.Span.From, p.Ruler.Shift}, p.Ruler.Span)
+	t.reset(l, page{p.Ruler.Span, p.Ruler.Shift})
 	t.grow(rows)
 	return t
 }

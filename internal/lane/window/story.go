@@ -9,32 +9,36 @@ import (
 // A page is two rulers long, and one begins every ruler's length. So any ruler lies within one.
 const rulerTicks, pageLength = 64, 2 * rulerTicks
 
-// page is pageLength ticks of 1<<shift ms.
+// page is a time that is cut into ticks of 1<<shift ms from its start. It has pageLength of them at most.
 type page struct {
-	from  int64
-	shift uint8
+	covers clock.Span
+	shift  uint8
 }
 
-// pageOf returns the page that holds a ruler, if its ticks are whole and counted from 1970.
-func pageOf(r Ruler) (_ page, aligned bool) {
+// pageOf returns the page that holds a ruler. One whose ticks are not whole, or not counted from 1970, is a page by itself.
+func pageOf(r Ruler) (_ page, fits bool) {
 	const coarsest = 12
-	fits := r.Shift <= coarsest && !r.Span.Empty() && r.Span.Length() <= rulerTicks<<r.Shift
-	whole := r.round(r.Span.From) == r.Span.From && r.round(r.Span.To) == r.Span.To
-	return page{r.Span.From &^ (rulerTicks<<r.Shift - 1), r.Shift}, fits && whole
+	fits = r.Shift <= coarsest && !r.Span.Empty() && r.Span.Length() <= rulerTicks<<r.Shift
+	if r.round(r.Span.From) != r.Span.From || r.round(r.Span.To) != r.Span.To {
+		return page{r.Span, r.Shift}, fits
+	}
+	from := r.Span.From &^ (rulerTicks<<r.Shift - 1)
+	return page{clock.Span{From: from, To: from + pageLength<<r.Shift}, r.Shift}, fits
 }
 
-func (p page) span() clock.Span { return clock.Span{From: p.from, To: p.time(pageLength)} }
+func (p page) reads() clock.Span { return endsTelling(p.covers) }
 
-func (p page) reads() clock.Span { return endsTelling(p.span()) }
+func (p page) tick(ms int64) int { return int((ms - p.covers.From) >> (p.shift % 64)) }
 
-func (p page) tick(ms int64) int { return int((ms - p.from) >> (p.shift % 64)) }
+// ticksBefore counts the ticks that begin before a time.
+func (p page) ticksBefore(ms int64) int { return p.tick(ms-1) + 1 }
 
-func (p page) time(tick int) int64 { return p.from + int64(tick)<<p.shift }
+func (p page) time(tick int) int64 { return p.covers.From + int64(tick)<<p.shift }
 
-// ticks returns the ticks of a part of the page that is not empty.
-func (p page) ticks(from, to int64) pageTicks {
-	first, last := &ticksFrom[p.tick(from)%pageLength], &ticksFrom[p.tick(to-1)%pageLength+1]
-	return pageTicks{first[0] &^ last[0], first[1] &^ last[1]}
+// ticks returns the ticks of a time that overlaps the page, by half.
+func (p *page) ticks(from, to int64) (first, second Ticks) {
+	all, later := &ticksFrom[uint(p.tick(max(from, p.covers.From)))%pageLength], &ticksFrom[uint(p.tick(min(to, p.covers.To)-1))%pageLength+1]
+	return all[0] &^ later[0], all[1] &^ later[1]
 }
 
 // ticksFrom has, by tick, that one and all later ones.

@@ -16,8 +16,6 @@ import (
 type table struct {
 	page
 	*legend
-	// covers is the part of the page that it tells of.
-	covers clock.Span
 	// joined says, by sender, that the signs of loss on all their tracks go on one trail, if a session has one view.
 	// That suits a probe that treats those tracks alike, as nearly all do. Senders beyond its end are not joined.
 	joined []bool
@@ -117,8 +115,8 @@ func (c *column) bytes() int {
 }
 
 // reset empties the table, and keeps its memory.
-func (t *table) reset(l *legend, p page, covers clock.Span) {
-	t.legend, t.page, t.covers, t.joined, t.views, t.reported = l, p, covers, nil, t.views[:0], t.reported[:0]
+func (t *table) reset(l *legend, p page) {
+	t.legend, t.page, t.joined, t.views, t.reported = l, p, nil, t.views[:0], t.reported[:0]
 	clear(t.stints)
 	for i := range t.bySender {
 		t.bySender[i].reset()
@@ -155,33 +153,30 @@ func (t *table) viewOf(s mapped, run *summary.Interval) view {
 	return s.views[run.ID]
 }
 
-func (t *table) ticksOf(one *summary.Interval) pageTicks {
-	return t.ticks(max(one.From, t.covers.From), min(one.From+int64(one.Length), t.covers.To))
-}
-
 // attend adds a run of Watching, which must overlap what the table covers. If the row has a joined trail, it must not give it a second view.
 func (t *table) attend(row uint32, s mapped, run *summary.Interval) {
-	v, ticks := t.viewOf(s, run), t.ticksOf(run)
+	v := t.viewOf(s, run)
+	first, second := t.ticks(run.From, run.From+int64(run.Length))
 	switch only := t.views[row]; {
 	case v.subscription == 0 || run.Length <= 0:
 	case only == v || only.subscription == 0:
 		t.views[row] = v
-		t.reported[row].add(ticks[0], ticks[1])
+		t.reported[row].add(first, second)
 	case only == severalViews:
 		stints := t.stints[row]
 		// Runs come in order of time for the most part, and a view may be listed twice. That bounds the cost of a client that invents views.
 		const searched = 8
 		recent := stints[max(0, len(stints)-searched):]
 		if i := slices.IndexFunc(recent, func(s stint) bool { return s.view == v }); i >= 0 {
-			recent[i].ticks.add(ticks[0], ticks[1])
+			recent[i].ticks.add(first, second)
 		} else {
-			t.stints[row] = append(stints, stint{v, ticks})
+			t.stints[row] = append(stints, stint{v, pageTicks{first, second}})
 		}
 	default:
 		if t.stints == nil {
 			t.stints = map[uint32][]stint{}
 		}
-		t.stints[row] = []stint{{only, t.reported[row]}, {v, ticks}}
+		t.stints[row] = []stint{{only, t.reported[row]}, {v, pageTicks{first, second}}}
 		t.views[row], t.reported[row] = severalViews, pageTicks{}
 	}
 }
@@ -191,7 +186,8 @@ func (t *table) mark(row uint32, s mapped, one *summary.Interval) {
 	if one.ID >= uint32(len(s.tracks)) || s.tracks[one.ID] == noTrack || one.Length <= 0 {
 		return
 	}
-	of, ticks, quiet := s.tracks[one.ID], t.ticksOf(one), one.Traits.Sign() == symptom.Quiet
+	of, quiet := s.tracks[one.ID], one.Traits.Sign() == symptom.Quiet
+	first, second := t.ticks(one.From, one.From+int64(one.Length))
 	c := &t.bySender[of.sender()]
 	i := c.of(row)
 	if quiet || !t.joins(row, of) {
@@ -199,8 +195,8 @@ func (t *table) mark(row uint32, s mapped, one *summary.Interval) {
 		c = &t.byTrack[of.index()][bit(quiet)]
 		i = c.of(row)
 	}
-	c.heads[i].touched.add(ticks[0], ticks[1])
-	heavy := c.grades[i].add(one.Traits, ticks[0], ticks[1])
+	c.heads[i].touched.add(first, second)
+	heavy := c.grades[i].add(one.Traits, first, second)
 	c.heads[i].depth |= depth(bit(heavy)) * hasHeavy
 }
 

@@ -27,7 +27,7 @@ func Vetted(g *Grid, lane Lane) (doubtful []uint32, known bool, _ error) {
 		return nil, false, nil
 	}
 	// No probe has ticks of 1 ms, so this is the place of no raster.
-	at := cache.placeOf(placeKey{roster: weak.Make(lane.Roster()), page: page{from: from}})
+	at := cache.placeOf(placeKey{roster: weak.Make(lane.Roster()), page: page{covers: span}})
 	worthIt := at.worthFilling()
 	if !worthIt {
 		at.queries.Add(1)

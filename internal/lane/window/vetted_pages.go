@@ -40,7 +40,7 @@ func VettedByPages(g *Grid, lane Lane) (doubtful []uint32, known bool, _ error) 
 
 func (m *ScanCache) vetPage(from int64, lane Lane, caching Caching) (*vettedPage, error) {
 	part := Grid{Span: clock.Span{From: from, To: from + vettedPageMs}}
-	key := placeKey{roster: weak.Make(lane.Roster()), page: page{from: from}}
+	key := placeKey{roster: weak.Make(lane.Roster()), page: page{covers: part.Span}}
 	stored, unsealed, listed := caching.Outline(part.Reads())
 	sealed := listed && len(unsealed) == 0
 	if kept, found := m.pages.Get(key); found && sealed && slices.Equal(kept.stored, stored) {
