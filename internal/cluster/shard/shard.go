@@ -58,6 +58,8 @@ type Options struct {
 	Now func() time.Time
 	// Asked, if set, is told of each ticket on the last few seconds of a lane, with the number of its sessions and the slot of the ticket's person.
 	Asked func(shard uint32, lane uint64, present int, slot uint32)
+	// Awaited, if set, is told of each session whose gathered reports a ticket waits for.
+	Awaited func(shard uint32, lane uint64, slot uint32)
 	// Damaged is told when bytes on disk fail their checksum outside Apply.
 	Damaged func(shard uint32, err error)
 }
@@ -109,10 +111,11 @@ type Shard struct {
 	rooms         roomIndex
 
 	// Only Apply uses these.
-	counters counters
-	touched  []*held // changed since the last tick
-	changed  changes // since the last checkpoint
-	saver    saver
+	counters   counters
+	touched    []*held // changed since the last tick
+	changed    changes // since the last checkpoint
+	saver      saver
+	precedence precedence
 
 	votes     relayVotes
 	incidents *incidentstore.Store
@@ -188,6 +191,7 @@ func (s *Shard) Begun() uint64 { return s.begun.Load() }
 // Apply applies the log's next command. An error means that this replica's disk has failed it.
 func (s *Shard) Apply(index uint64, entry []byte) ([]byte, error) {
 	s.begun.Store(index)
+	defer s.precedence.afterEntry()
 	if s.conversion.pending.Load() {
 		return s.applyWhileConverting(index, entry)
 	}
@@ -313,7 +317,7 @@ func (s *Shard) change(h *held) {
 	if h.head.Name.Number > 0 && !h.touched {
 		s.stir(h)
 	}
-	h.mu.lockInApply()
+	s.lockInApply(h)
 	if h.touched {
 		return
 	}

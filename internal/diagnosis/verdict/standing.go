@@ -10,6 +10,8 @@ type Waiting struct {
 	People []Awaited `json:"people"`
 	// Relays are those whose other rooms the verdict reads, and whose own watermarks have not passed.
 	Relays []string `json:"relays,omitempty"`
+	// ReportedTo is when the complainant's newest report ends, or 0 if none of their sessions is open.
+	ReportedTo int64 `json:"-"`
 }
 
 // Awaited is someone who owes reports.
@@ -31,6 +33,8 @@ type Reading struct {
 	Zone        string `json:"tz"`
 	// Culprit is set if the ticket asked for the worst of one culprit's episodes.
 	Culprit string `json:"culprit,omitzero"`
+	// Complaint is what the ticket says went wrong, if it does.
+	Complaint Complaint `json:"complaint,omitzero"`
 	// OtherTimes is set for free text.
 	OtherTimes *OtherTimes `json:"other_times,omitzero"`
 }

@@ -52,7 +52,7 @@ func RestOf(lane Lane, late clock.Span) Rest {
 		stay := StayOf(r.Stay(slot), saved.Ending())
 		rest.Span = rest.Span.Cover(stay.Span).Cover(saved.Extent())
 		rest.Sessions++
-		if stay.Open {
+		if stay.Open && !r.Remark(slot).Unmeasured() {
 			rest.Unended = rest.Plus(Unended{1, rateMs / max(saved.Dur, report.DefaultDur)})
 		}
 	}
@@ -106,6 +106,9 @@ func (q *Question) Time() clock.Span {
 	}
 	if q.Toll != nil {
 		read = read.Cover(q.Toll.Need().Ends)
+	}
+	for _, span := range q.Saved {
+		read = read.Cover(span)
 	}
 	if q.Trouble != nil {
 		for _, span := range q.Trouble.Spans {
