@@ -56,7 +56,7 @@ func (s *Stretch) catchUp() {
 	defer w.catchingUp.Unlock()
 	if w.set == nil {
 		w.set = summary.NewSet()
-		w.set.Keep()
+		w.set.KeepUntilSealed()
 	}
 	for _, f := range s.forms[len(w.plans):] {
 		layout := f.layout()

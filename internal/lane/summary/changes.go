@@ -24,8 +24,8 @@ type changes struct {
 	seen atomic.Int64
 }
 
-// mostChanges is two seconds of a full lane whose sessions send each report at once.
-const mostChanges = 1 << 14
+// mostChanges is eight seconds of a full lane whose sessions send each report at once.
+const mostChanges = 1 << 17
 
 func (c *changes) add(one Change) {
 	if !c.followed.Load() {

@@ -50,6 +50,8 @@ type Set struct {
 	sealed *sections
 	// serial is not 0 once the set is kept.
 	serial uint64
+	// lasting says that the lane keeps its reports, at their placements, when the set itself goes.
+	lasting bool
 }
 
 // Stream is one sender's track.
@@ -148,6 +150,15 @@ var serials atomic.Uint64
 
 // Keep says that the set outlives a question, so that what is worked out from it may be cached. It must not be in use yet.
 func (s *Set) Keep() { s.serial = serials.Add(1) }
+
+// KeepUntilSealed is Keep for a set that goes only when a block takes its place, with all its reports.
+func (s *Set) KeepUntilSealed() {
+	s.Keep()
+	s.lasting = true
+}
+
+// Lasting reports whether the set is kept until it is sealed.
+func (s *Set) Lasting() bool { return s.lasting }
 
 // KeepAs is Keep for the set of a lane's block, which is the same whenever it is read. Its serial is distinct only within the lane.
 func (s *Set) KeepAs(block uint64) { s.serial = SerialOf(block) }

@@ -1,6 +1,7 @@
 package window
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/freezeframe/internal/lane/clock"
@@ -40,60 +41,110 @@ const (
 	ready readiness = iota
 	// needsSets says that it must read some sessions from all of the page's sets.
 	needsSets
-	// spent says that it is of no more use: the sets are not those that it was made of, or name too much.
+	// spent says that it is of no more use: the sets have taken back what it was made of, or name too much.
 	spent
 )
 
 // catchUp adds all that the sets have come to say of the time before until.
 func (x *raster) catchUp(r *roster.Roster, h *holdings, until int64) readiness {
 	const aloneAMember = 8
-	same := func(known source, serial uint64) bool { return known.serial == serial }
-	if len(h.serials) < len(x.sets) || !slices.EqualFunc(x.sets, h.serials[:len(x.sets)], same) ||
-		len(h.serials)-len(x.sets) > len(h.kept) || len(x.alone) > aloneAMember*mostMembers {
+	if len(x.alone) > aloneAMember*mostMembers || len(x.relays.list()) > 2*mostRelays {
 		return spent
 	}
 	x.admit(r)
-	for _, s := range h.kept[len(h.kept)-(len(h.serials)-len(x.sets)):] {
-		if !s.Open() {
-			return spent
+	if !slices.EqualFunc(x.sets, h.serials, func(known source, serial uint64) bool { return known.serial == serial }) {
+		if state := x.exchangeSets(h); state != ready {
+			return state
 		}
-		x.sets = append(x.sets, source{mapping: new(mapping), serial: s.Serial(), changes: -1})
 	}
-	var open []mapped
-	sources := x.sets[len(x.sets)-len(h.kept):]
-	for i, s := range h.kept {
-		if !s.Open() {
+	var few [4]mapped
+	news := append(few[:0], x.sealed...)
+	for i := range x.sets {
+		known := &x.sets[i]
+		if known.set == nil {
 			continue
 		}
-		open = append(open, mapped{s, sources[i].mapping})
-		if !x.extend(open[len(open)-1]) {
+		if !x.extend(known.mapped) {
 			return spent
 		}
-		x.noteChanges(&sources[i], s)
+		x.noteChanges(known)
+		news = append(news, known.mapped)
 	}
 	x.notePassing(h.passing)
-	state := ready
 	if harmless := uint8(pageLength - x.ticksBefore(until)); x.stalest > harmless {
-		state = x.refresh(h, open, harmless)
+		return x.refresh(h, news, harmless)
 	}
-	if len(x.relays.list()) > 2*mostRelays {
-		return spent
-	}
-	return state
+	return ready
 }
 
-// noteChanges notes whose rows may lack something of an open set's.
-func (x *raster) noteChanges(known *source, s *summary.Set) {
-	changes, seen, complete := s.ChangesSince(known.changes)
+// exchangeSets has the raster follow other sets than before, as after a seal. It keeps its rows and counts where the lane still says all that it did.
+func (x *raster) exchangeSets(h *holdings) readiness {
+	if !h.whole {
+		return needsSets
+	}
+	before := x.sets
+	for _, known := range before {
+		switch {
+		case slices.Contains(h.serials, known.serial):
+		case known.set == nil || known.set.Serial() == 0:
+			return spent // a block has expired or has been rewritten, or reports have moved
+		case !known.set.Lasting():
+			// Its reports may yet move, and nothing would then tell of that.
+			x.each(known.set, func(_ *summary.Intervals, one *summary.Interval) { x.unsettle(one.Slot, one.From) })
+		}
+	}
+	x.sets = nil
+	for _, s := range h.kept {
+		if i := slices.IndexFunc(before, func(known source) bool { return known.serial == s.Serial() }); i >= 0 {
+			x.sets = append(x.sets, before[i])
+			continue
+		}
+		fresh := mapped{s, new(mapping)}
+		if !x.extend(fresh) {
+			return spent
+		}
+		x.noteMissing(fresh)
+		x.follow(fresh)
+		if !s.Open() && x.stalest > 0 {
+			x.sealed = append(x.sealed, fresh)
+		}
+	}
+	return ready
+}
+
+// each visits a set's runs and marks on the page.
+func (x *raster) each(s *summary.Set, visit func(*summary.Intervals, *summary.Interval)) {
+	for _, list := range [...]*summary.Intervals{&s.Watching, &s.Marks} {
+		list.Near(x.covers, func(one *summary.Interval) bool {
+			if int(one.Slot) < len(x.views) {
+				visit(list, one)
+			}
+			return true
+		})
+	}
+}
+
+// noteMissing notes the rows that lack something of a set's.
+func (x *raster) noteMissing(s mapped) {
+	x.each(s.set, func(list *summary.Intervals, one *summary.Interval) {
+		var tick int
+		if list == &s.set.Watching {
+			tick = x.firstMissingOfRun(s, one)
+		} else {
+			tick = x.firstMissingOfMark(s, one)
+		}
+		if tick < pageLength {
+			x.noteStale(one.Slot, x.time(tick))
+		}
+	})
+}
+
+// noteChanges notes the rows that may lack something of an open set's.
+func (x *raster) noteChanges(known *source) {
+	changes, seen, complete := known.set.ChangesSince(known.changes)
 	known.changes = seen
 	if !complete {
-		for _, list := range [...]*summary.Intervals{&s.Watching, &s.Marks} {
-			list.Near(x.covers, func(one *summary.Interval) bool {
-				x.noteStale(one.Slot, one.From)
-				return true
-			})
-		}
-		return
+		x.noteMissing(known.mapped)
 	}
 	for _, c := range changes {
 		if c.From < x.covers.To {
@@ -110,12 +161,7 @@ type passingInterval struct {
 
 func (x *raster) appendPassing(all []passingInterval, passing []*summary.Set) []passingInterval {
 	for _, s := range passing {
-		for _, list := range [...]*summary.Intervals{&s.Watching, &s.Marks} {
-			list.Near(x.covers, func(one *summary.Interval) bool {
-				all = append(all, passingInterval{list, *one})
-				return true
-			})
-		}
+		x.each(s, func(list *summary.Intervals, one *summary.Interval) { all = append(all, passingInterval{list, *one}) })
 	}
 	return all
 }
@@ -139,10 +185,8 @@ func (x *raster) notePassing(passing []*summary.Set) {
 }
 
 func (x *raster) unsettle(slot uint32, from int64) {
-	if int(slot) < len(x.stale) {
-		x.noteStale(slot, from)
-		x.unsettled.set(slot, true)
-	}
+	x.noteStale(slot, from)
+	x.unsettled.set(slot, true)
 }
 
 func (x *raster) noteStale(slot uint32, from int64) {
@@ -175,17 +219,17 @@ func (x *raster) staleRows(harmless uint8) (slots []uint32) {
 	return slots
 }
 
-// refresh mends the rows that may be wrong on more than so many ticks. Most need only what the open sets have added.
-func (x *raster) refresh(h *holdings, open []mapped, harmless uint8) readiness {
+// refresh mends the rows that may be wrong on more than so many ticks. Most need only the sets that have news.
+func (x *raster) refresh(h *holdings, sets []mapped, harmless uint8) readiness {
 	var all []mapped
 	state := ready
 	for _, slot := range x.staleRows(harmless) {
 		tick := pageLength - int(x.stale[slot])
 		news := clock.Span{From: x.time(tick), To: x.covers.To}
-		switch retold := x.unsettled.has(slot) || x.getsSecondView(slot, open, news); {
+		switch retold := x.unsettled.has(slot) || x.getsSecondView(slot, sets, news); {
 		case !retold:
 			x.kept.noteEdit(&x.table, slot, tick)
-			x.addSession(slot, slot, open, news, x.noteAlone)
+			x.addSession(slot, slot, sets, news, x.noteAlone)
 		case !h.whole:
 			x.stalest, state = max(x.stalest, x.stale[slot]), needsSets
 			continue
@@ -203,17 +247,23 @@ func (x *raster) refresh(h *holdings, open []mapped, harmless uint8) readiness {
 		x.stale[slot] = 0
 		x.unsettled.set(slot, false)
 	}
+	if x.stalest == 0 {
+		x.sealed = nil
+	}
 	return state
 }
 
-// getsSecondView reports whether the news would give a session a second view. Its joined trails would then have to be taken apart.
-func (x *raster) getsSecondView(slot uint32, open []mapped, news clock.Span) (gets bool) {
+// getsSecondView reports whether the news would give a session a second view. Its trails would then have to be taken out of the columns.
+func (x *raster) getsSecondView(slot uint32, sets []mapped, news clock.Span) (gets bool) {
 	only := x.views[slot]
-	if only.subscription == 0 || only == severalViews {
+	if only == severalViews {
 		return false
 	}
-	for _, s := range open {
-		s.set.Watching.OfSession(slot, news, func(run *summary.Interval) { gets = gets || x.viewOf(s, run) != only })
+	for _, s := range sets {
+		s.set.Watching.OfSession(slot, news, func(run *summary.Interval) {
+			only = cmp.Or(only, x.viewOf(s, run))
+			gets = gets || x.viewOf(s, run) != only
+		})
 	}
 	return gets
 }

@@ -30,6 +30,8 @@ type counter struct {
 	moves []moves
 	edges []Histogram
 	calm  [1 << calmBits]calmFinding
+	// grave is memory for what countStrays returns.
+	grave [256]uint8
 	// places has, by a hash of a relay and a fate, the index of their share. It is only a guess, so it is never cleared.
 	places [1 << placeBits]uint32
 }
@@ -51,7 +53,8 @@ type calmFinding struct {
 // It is indexed by the vote's class or silentCounter, plus starvedMove.
 type moves [2 * starvedMove]int32
 
-const starvedMove = 8
+// Those at strayMove are Partly hit, and not Clean.
+const starvedMove, strayMove = 8, starvedCounter
 
 func (m *moves) add(v vote, n int32) {
 	m[(bits.TrailingZeros8(uint8(v))+starvedMove*int(v>>starvedCounter&1))%len(m)] += n
@@ -66,7 +69,8 @@ func (j *judge) countAll(t *table, hashes [][2]uint64, sum *partial) {
 	c.decisive = j.around | j.Core | j.Opening | j.Roll
 	rows, relays := len(t.views), len(t.relays.list())
 	c.present, c.losses, c.losing = slices.Grow(c.present[:0], rows)[:rows], lengthened(c.losses, rows), c.losing.forRows(rows)
-	c.moves, c.edges = lengthened(c.moves, relays), lengthened(c.edges, relays)
+	// A row with no view counts nobody, but on relay 0.
+	c.moves, c.edges = lengthened(c.moves, max(1, relays)), lengthened(c.edges, relays)
 	sum.compared, sum.affected = sum.compared.forRows(rows), sum.affected.forRows(rows)
 
 	c.countAsCalm()
@@ -149,38 +153,11 @@ func (c *counter) countOrLearn(row uint32, calm *calmFinding) (counted bool) {
 func (c *counter) countSigns(of watchedTrack, relays int) {
 	of.ticks = c.whole
 	ch, column, views := c.selectorOf([]watchedTrack{of}, c.whole), &c.table.bySender[of.sender()], c.table.views
-	first, core, present := c.first, c.Core, c.present
-	for i := range column.heads {
-		h := &column.heads[i]
-		reported := present[h.row]
-		if reported&core == 0 {
-			continue
-		}
-		moves := &c.moves[views[h.row].relay]
-		if h.depth&hasTracks != 0 {
-			c.countByTrack(h.row, ch.sender, i, moves)
-			continue
-		}
-		counted := ch.steady.watched & reported
-		saw := c.sightFor(&ch, counted)
-		shown, touched := int32(bit(saw.traits&wouldShow != 0)), h.touched.from(first)&counted
-		if n := (touched.widen(c.Slack) & counted & core).Len(); h.depth == 0 && n < saw.need {
-			// Nearly all signs are a stray loss now and then, and their class needs no more than this.
-			partly := shown & int32(bit(n > 0))
-			moves[Partly] += partly
-			moves[Clean] -= partly
-			continue
-		}
-		g := &column.grades[i]
-		heavy, sharp := g.heavy.from(first)&counted, g.sharp.from(first)&counted
-		class, v := c.classify(saw, touched, heavy, sharp, g.starved.from(first)&counted)
-		if class == unseen {
-			continue
-		}
-		moves.add(v, 1)
-		moves[Clean] -= shown
-		if ch.lost {
-			c.noteLoss(h.row, class, heavy, sharp)
+	column.keepInOrder()
+	for start := 0; start < len(column.heads); start += len(c.grave) {
+		heads := column.heads[start:min(start+len(c.grave), len(column.heads))]
+		for _, i := range c.countStrays(&ch, heads) {
+			c.countTrail(&ch, column, start+int(i))
 		}
 	}
 	// A client may invent any number of senders and of relays, so the cost must not be their product.
@@ -192,6 +169,51 @@ func (c *counter) countSigns(of watchedTrack, relays int) {
 	}
 	for i := range column.heads {
 		c.takeMoves(views[column.heads[i].row].relay, ch.sender)
+	}
+}
+
+// countStrays counts those who have only lost a packet now and then, as nearly all with a sign have. It returns
+// the indexes of the others whose signs may matter. Who is which follows no pattern, so it has no branch on that.
+func (c *counter) countStrays(ch *selector, heads []head) (grave []uint8) {
+	first, slack, core, decisive, steady := c.first, c.Slack, c.Core, c.decisive, ch.steady
+	present, views := c.present, c.table.views
+	// Of a lost sender, heavy signs count at any time. All others do only if they are near the core.
+	matters := [4]Ticks{c.around, c.around | -Ticks(bit(ch.lost))}
+	shown, n := bit(steady.traits&wouldShow != 0), 0
+	for i := range heads {
+		h := &heads[i]
+		counted := steady.watched & present[h.row]
+		touched := h.touched.from(first) & counted
+		near := (touched.widen(slack) & counted & core).Len()
+		stray := bit((counted^steady.watched)&decisive|Ticks(h.depth) == 0) & bit(near < steady.need)
+		c.moves[views[h.row].relay][strayMove] += int32(stray & shown & bit(near > 0))
+		c.grave[uint8(n)] = uint8(i)
+		n += int(bit(touched&matters[h.depth%4]|Ticks(h.depth&hasTracks) != 0) &^ stray)
+	}
+	return c.grave[:n]
+}
+
+// countTrail corrects the vote of the session that has the trail at an index.
+func (c *counter) countTrail(ch *selector, column *column, i int) {
+	h, g, first := &column.heads[i], &column.grades[i], c.first
+	if c.present[h.row]&c.Core == 0 {
+		return
+	}
+	moves := &c.moves[c.table.views[h.row].relay]
+	if h.depth&hasTracks != 0 {
+		c.countByTrack(h.row, ch.sender, i, moves)
+		return
+	}
+	counted := ch.steady.watched & c.present[h.row]
+	saw, heavy, sharp := c.sightFor(ch, counted), g.heavy.from(first)&counted, g.sharp.from(first)&counted
+	class, v := c.classify(saw, h.touched.from(first)&counted, heavy, sharp, g.starved.from(first)&counted)
+	if class == unseen {
+		return
+	}
+	moves.add(v, 1)
+	moves[Clean] -= int32(bit(saw.traits&wouldShow != 0))
+	if ch.lost {
+		c.noteLoss(h.row, class, heavy, sharp)
 	}
 }
 
@@ -229,13 +251,15 @@ func (c *counter) noteLoss(row uint32, class Class, heavy, sharp Ticks) {
 
 // takeMoves adds a relay's moves to the sum, each as a fate of one vote.
 func (c *counter) takeMoves(relay, sender uint32) {
-	for move, n := range &c.moves[relay] {
+	m := &c.moves[relay]
+	m[Partly], m[Clean], m[strayMove] = m[Partly]+m[strayMove], m[Clean]-m[strayMove], 0
+	for move, n := range m {
 		if n != 0 {
 			v := vote(1)<<(move%starvedMove) | vote(move/starvedMove)<<starvedCounter
 			*c.share(relay, c.sum.fateOf(standing{status: leftOut}, []cast{castOf(sender, v)}, &c.fates)) += n
 		}
 	}
-	c.moves[relay] = moves{}
+	*m = moves{}
 }
 
 // countLosses is the third pass. An affected session's standing is a fate with no votes.

@@ -168,8 +168,13 @@ func (j *judge) attend(a *attendance, v view, ticks Ticks) {
 
 // judgeRow judges one of the rows of a table whose page holds the ruler.
 func (j *judge) judgeRow(t *table, row uint32, found *finding) {
-	t.read(row, &j.story)
-	j.judge(&j.story, uint(t.tick(j.Ruler.Span.From)), found)
+	s := &j.story
+	if t.views[row] == severalViews {
+		s = t.tidied(row)
+	} else {
+		t.read(row, s)
+	}
+	j.judge(s, uint(t.tick(j.Ruler.Span.From)), found)
 }
 
 // judge judges a story on a ruler that begins at one of its ticks, and leaves its votes in j.casts.

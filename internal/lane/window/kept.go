@@ -27,8 +27,8 @@ type keptCounts struct {
 }
 
 const (
-	// mostKeptBytes is about 200 counts of a full lane.
-	mostKeptBytes = 4 << 20
+	// mostKeptBytes is about 400 counts of a full lane.
+	mostKeptBytes = 8 << 20
 	// A log is for logTicks ticks, and holds mostEdits. To mend a count by many more would cost as much as counting again.
 	logTicks, mostEdits = 8, 256
 	// mostAmendments bounds the shares that mending adds to a count, each of which travels with every answer.

@@ -27,6 +27,8 @@ type raster struct {
 	// apart has the senders whose tracks are not joined.
 	apart senderSet
 	sets  []source
+	// sealed has the stored sets that have been added since it was made, for as long as stale rows may need them.
+	sealed []mapped
 	// passing is what the sets that are not kept said of the page when they were last read. They may take that back.
 	passing, sparePassing []passingInterval
 	// alone lists the intervals that stand alone, some of them twice. The rows have them, though a probe may not read them all.
@@ -40,9 +42,9 @@ type raster struct {
 	kept      keptCounts
 }
 
-// source is one of a raster's kept sets, and how many of its changes have been seen. Only an open set's mapping is kept.
+// source is one of a raster's kept sets. Only an open one is held, with how many of its changes have been seen.
 type source struct {
-	*mapping
+	mapped
 	serial  uint64
 	changes int
 }
@@ -55,18 +57,33 @@ func newRaster(p page, apart senderSet, relays *relayNames, r *roster.Roster, h 
 	if !fits {
 		return nil
 	}
-	for i, s := range h.kept {
-		known := source{serial: s.Serial()}
-		if s.Open() {
-			known.mapping = sets[i].mapping
-			_, known.changes, _ = s.ChangesSince(0)
-		}
-		x.sets = append(x.sets, known)
+	for _, s := range sets[:len(h.kept)] {
+		x.follow(s)
 	}
 	x.admit(r)
+	// The columns grow in borrowed memory, and are then copied in order.
+	draft := spareTables.Get().(*table)
+	defer draft.release()
+	draft.reset(x.legend, p)
+	draft.grow(0)
+	x.bySender, draft.bySender = draft.bySender, x.bySender
 	x.addAll(sets, x.noteAlone)
+	x.bySender, draft.bySender = draft.bySender, x.bySender
+	for i := range x.bySender {
+		x.bySender[i] = draft.bySender[i].inOrder()
+	}
 	x.passing = x.appendPassing(nil, h.passing)
 	return x
+}
+
+// follow adds a set to the sources. What it says now must be in the rows, or be noted as stale.
+func (x *raster) follow(s mapped) {
+	known := source{serial: s.set.Serial()}
+	if s.set.Open() {
+		known.mapped = s
+		_, known.changes, _ = s.set.ChangesSince(0)
+	}
+	x.sets = append(x.sets, known)
 }
 
 // noteAlone wants every interval.
@@ -203,8 +220,8 @@ func (x *raster) mayBeOn(m *Moment) (slots []uint32) {
 			slots = append(slots, uint32(slot))
 		}
 	}
-	for slot, stints := range x.stints {
-		if slices.ContainsFunc(stints, func(s stint) bool { return s.relay == relay && holds(&s.ticks) }) {
+	for slot, whole := range x.several {
+		if slices.ContainsFunc(whole.stints, func(s stint) bool { return s.relay == relay && holds(&s.ticks) }) {
 			slots = append(slots, slot)
 		}
 	}

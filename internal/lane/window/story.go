@@ -1,6 +1,9 @@
 package window
 
 import (
+	"cmp"
+	"slices"
+
 	"example.com/freezeframe/internal/diagnosis/symptom"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/summary"
@@ -57,7 +60,17 @@ func (t *pageTicks) from(first uint) Ticks {
 	return t[0]>>(first%rulerTicks) | t[1]<<1<<(^first%rulerTicks)
 }
 
+func (t *pageTicks) join(other *pageTicks) { t.add(other[0], other[1]) }
+
 func (t *pageTicks) add(first, second Ticks) { t[0], t[1] = t[0]|first, t[1]|second }
+
+// firstMissing returns the first of some ticks that the set lacks, or pageLength.
+func (t *pageTicks) firstMissing(first, second Ticks) int {
+	if missing := first &^ t[0]; missing != 0 {
+		return missing.First()
+	}
+	return rulerTicks + (second &^ t[1]).First()
+}
 
 func (t *pageTicks) empty() bool { return t[0]|t[1] == 0 }
 
@@ -68,6 +81,33 @@ type story struct {
 	reported pageTicks
 	stints   []stint
 	trails   []trail // in order of track
+}
+
+// tidy puts a story's lists in order, and joins what they have twice.
+func (s *story) tidy() {
+	s.stints = sortAndJoin(s.stints, compareStints, func(into, from *stint) { into.ticks.join(&from.ticks) })
+	s.trails = sortAndJoin(s.trails, compareTrails, (*trail).join)
+}
+
+func sortAndJoin[T any](list []T, compare func(a, b T) int, join func(into, from *T)) []T {
+	slices.SortFunc(list, compare)
+	joined := list[:0]
+	for i := range list {
+		if last := len(joined) - 1; last >= 0 && compare(joined[last], list[i]) == 0 {
+			join(&joined[last], &list[i])
+		} else {
+			joined = append(joined, list[i])
+		}
+	}
+	return joined
+}
+
+func compareStints(a, b stint) int {
+	return cmp.Or(cmp.Compare(a.relay, b.relay), cmp.Compare(a.subscription, b.subscription))
+}
+
+func compareTrails(a, b trail) int {
+	return cmp.Or(cmp.Compare(a.track, b.track), cmp.Compare(bit(a.quiet), bit(b.quiet)))
 }
 
 // stint is when a session had one of several views.
@@ -83,6 +123,19 @@ type trail struct {
 	grades
 	track track
 	quiet bool
+}
+
+func (t *trail) join(other *trail) {
+	t.touched.join(&other.touched)
+	t.heavy.join(&other.heavy)
+	t.sharp.join(&other.sharp)
+	t.starved.join(&other.starved)
+}
+
+// firstMissing returns the first tick on which another trail has more, or pageLength.
+func (t *trail) firstMissing(other *trail) int {
+	missing := func(own, more *pageTicks) int { return own.firstMissing(more[0], more[1]) }
+	return min(missing(&t.touched, &other.touched), missing(&t.heavy, &other.heavy), missing(&t.sharp, &other.sharp), missing(&t.starved, &other.starved))
 }
 
 // grades is the parts of a trail that were more than touched.

@@ -2,7 +2,6 @@ package window
 
 import (
 	"slices"
-	"unsafe"
 
 	"example.com/freezeframe/internal/diagnosis/symptom"
 	"example.com/freezeframe/internal/lane/clock"
@@ -23,101 +22,26 @@ type table struct {
 	// By row, views has each session's only view, or else none or severalViews. Reported is for an only view.
 	views    []view
 	reported []pageTicks
-	stints   map[uint32][]stint
+	// several has the whole stories of those who had several views. Columns have nothing of them.
+	several map[uint32]*tangle
 	// bySender has the joined trails, and a place for each session with any sign on that sender.
 	bySender []column
 	// byTrack has the other trails: those of loss, and those of silence.
 	byTrack [][2]column
 }
 
+// tangle is a story that is tidied only when it is read, so that a client who invents views or tracks costs no more than a sort.
+type tangle struct {
+	story
+	untidy bool
+}
+
 var severalViews = view{subscription: ^uint32(0)}
-
-// column is one trail for each of some rows.
-type column struct {
-	// The trails are in two lists, as most counts need only the first.
-	heads  []head
-	grades []grades
-	// places has one more than each row's index in those lists, in runs of runRows. starts has one more than where each run begins.
-	places, starts []uint32
-}
-
-const runRows = 64
-
-type head struct {
-	touched pageTicks
-	row     uint32
-	depth   depth
-}
-
-// depth says how much of a session's signs on one sender lies beyond its head.
-type depth uint8
-
-const (
-	// Without this, the joined trail has only light signs.
-	hasHeavy depth = 1 << iota
-	// hasTracks says that the session has trails by track too.
-	hasTracks
-)
-
-// find returns the index of a row's trail, or -1.
-func (c *column) find(row uint32) int {
-	if run := int(row / runRows); run < len(c.starts) && c.starts[run] != 0 {
-		return int(c.places[c.starts[run]-1+row%runRows]) - 1
-	}
-	return -1
-}
-
-// begin returns the index of an empty trail for a row that has none.
-func (c *column) begin(row uint32) int {
-	run := int(row / runRows)
-	if run >= len(c.starts) {
-		c.starts = lengthened(c.starts, run+1)
-	}
-	if c.starts[run] == 0 {
-		c.starts[run], c.places = uint32(len(c.places))+1, lengthened(c.places, len(c.places)+runRows)
-	}
-	if n := len(c.heads); n == cap(c.heads) {
-		// append would copy a large list five times as often.
-		c.heads, c.grades = slices.Grow(c.heads, n), slices.Grow(c.grades, n)
-	}
-	c.heads, c.grades = append(c.heads, head{row: row}), append(c.grades, grades{})
-	c.places[c.starts[run]-1+row%runRows] = uint32(len(c.heads))
-	return len(c.heads) - 1
-}
-
-func (c *column) of(row uint32) int {
-	if i := c.find(row); i >= 0 {
-		return i
-	}
-	return c.begin(row)
-}
-
-func (c *column) clear(row uint32) {
-	if i := c.find(row); i >= 0 {
-		c.heads[i], c.grades[i] = head{row: row}, grades{}
-	}
-}
-
-// appendTrail appends the trail at an index, unless there is none.
-func (c *column) appendTrail(trails []trail, i int, of track, quiet bool) []trail {
-	if i < 0 || c.heads[i].touched.empty() {
-		return trails
-	}
-	return append(trails, trail{c.heads[i].touched, c.grades[i], of, quiet})
-}
-
-func (c *column) reset() {
-	c.heads, c.grades, c.places, c.starts = c.heads[:0], c.grades[:0], c.places[:0], c.starts[:0]
-}
-
-func (c *column) bytes() int {
-	return int(unsafe.Sizeof(*c)+unsafe.Sizeof(head{})*uintptr(cap(c.heads))+unsafe.Sizeof(grades{})*uintptr(cap(c.grades))) + 4*(cap(c.places)+cap(c.starts))
-}
 
 // reset empties the table, and keeps its memory.
 func (t *table) reset(l *legend, p page) {
 	t.legend, t.page, t.joined, t.views, t.reported = l, p, nil, t.views[:0], t.reported[:0]
-	clear(t.stints)
+	clear(t.several)
 	for i := range t.bySender {
 		t.bySender[i].reset()
 	}
@@ -153,7 +77,7 @@ func (t *table) viewOf(s mapped, run *summary.Interval) view {
 	return s.views[run.ID]
 }
 
-// attend adds a run of Watching, which must overlap what the table covers. If the row has a joined trail, it must not give it a second view.
+// attend adds a run of Watching, which must overlap what the table covers. If the row has any trail, it must not give it a second view.
 func (t *table) attend(row uint32, s mapped, run *summary.Interval) {
 	v := t.viewOf(s, run)
 	first, second := t.ticks(run.From, run.From+int64(run.Length))
@@ -163,34 +87,47 @@ func (t *table) attend(row uint32, s mapped, run *summary.Interval) {
 		t.views[row] = v
 		t.reported[row].add(first, second)
 	case only == severalViews:
-		stints := t.stints[row]
-		// Runs come in order of time for the most part, and a view may be listed twice. That bounds the cost of a client that invents views.
-		const searched = 8
-		recent := stints[max(0, len(stints)-searched):]
-		if i := slices.IndexFunc(recent, func(s stint) bool { return s.view == v }); i >= 0 {
-			recent[i].ticks.add(first, second)
-		} else {
-			t.stints[row] = append(stints, stint{v, pageTicks{first, second}})
-		}
+		s := t.several[row]
+		s.stints, s.untidy = append(s.stints, stint{v, pageTicks{first, second}}), true
 	default:
-		if t.stints == nil {
-			t.stints = map[uint32][]stint{}
+		if t.several == nil {
+			t.several = map[uint32]*tangle{}
 		}
-		t.stints[row] = []stint{{only, t.reported[row]}, {v, pageTicks{first, second}}}
+		t.several[row] = &tangle{story{stints: []stint{{only, t.reported[row]}, {v, pageTicks{first, second}}}}, true}
 		t.views[row], t.reported[row] = severalViews, pageTicks{}
 	}
 }
 
+// trailOf returns a mark as a trail. It is on noTrack if nobody is judged on its stream.
+func (t *table) trailOf(s mapped, mark *summary.Interval) trail {
+	one := trail{track: s.trackOf(mark), quiet: mark.Traits.Sign() == symptom.Quiet}
+	one.touched[0], one.touched[1] = t.ticks(mark.From, mark.From+int64(mark.Length))
+	one.add(mark.Traits, one.touched[0], one.touched[1])
+	return one
+}
+
+func (s mapped) trackOf(mark *summary.Interval) track {
+	if mark.ID >= uint32(len(s.tracks)) || mark.Length <= 0 {
+		return noTrack
+	}
+	return s.tracks[mark.ID]
+}
+
 // mark adds a mark, which must overlap what the table covers. It is joined only if the row's view has been added before.
 func (t *table) mark(row uint32, s mapped, one *summary.Interval) {
-	if one.ID >= uint32(len(s.tracks)) || s.tracks[one.ID] == noTrack || one.Length <= 0 {
+	of, quiet, only := s.trackOf(one), one.Traits.Sign() == symptom.Quiet, t.views[row]
+	if of == noTrack {
 		return
 	}
-	of, quiet := s.tracks[one.ID], one.Traits.Sign() == symptom.Quiet
+	if only == severalViews {
+		whole := t.several[row]
+		whole.trails, whole.untidy = append(whole.trails, t.trailOf(s, one)), true
+		return
+	}
 	first, second := t.ticks(one.From, one.From+int64(one.Length))
 	c := &t.bySender[of.sender()]
 	i := c.of(row)
-	if quiet || !t.joins(row, of) {
+	if quiet || !t.joins(only, of) {
 		c.heads[i].depth |= hasTracks
 		c = &t.byTrack[of.index()][bit(quiet)]
 		i = c.of(row)
@@ -200,18 +137,56 @@ func (t *table) mark(row uint32, s mapped, one *summary.Interval) {
 	c.heads[i].depth |= depth(bit(heavy)) * hasHeavy
 }
 
-// joins reports whether a row's loss on a track goes on the sender's trail. Loss on a track that it did not take in does not count.
-func (t *table) joins(row uint32, of track) bool {
-	only := t.views[row].subscription
-	if int(of.sender()) >= len(t.joined) || !t.joined[of.sender()] || only == severalViews.subscription {
+// joins reports whether the loss on a track of a session with one view goes on the sender's trail. Loss on a track that it did not take in does not count.
+func (t *table) joins(only view, of track) bool {
+	if int(of.sender()) >= len(t.joined) || !t.joined[of.sender()] {
 		return false
 	}
-	taken := t.subscriptions[only].tracks
+	taken := t.subscriptions[only.subscription].tracks
 	if len(taken) == len(t.tracks) {
 		return true
 	}
 	_, found := slices.BinarySearch(taken, of)
 	return found
+}
+
+// firstMissingOfRun returns the first tick on which a run would add to its row, or pageLength.
+func (t *table) firstMissingOfRun(s mapped, run *summary.Interval) int {
+	var known pageTicks
+	switch v, only := t.viewOf(s, run), t.views[run.Slot]; only {
+	case v:
+		known = t.reported[run.Slot]
+	case severalViews:
+		stints := t.tidied(run.Slot).stints
+		if i, found := slices.BinarySearchFunc(stints, stint{view: v}, compareStints); found {
+			known = stints[i].ticks
+		}
+	}
+	return known.firstMissing(t.ticks(run.From, run.From+int64(run.Length)))
+}
+
+// firstMissingOfMark is the same for a mark.
+func (t *table) firstMissingOfMark(s mapped, mark *summary.Interval) int {
+	var known trail
+	switch one, only := t.trailOf(s, mark), t.views[mark.Slot]; {
+	case one.track == noTrack:
+		return pageLength
+	case only == severalViews:
+		trails := t.tidied(mark.Slot).trails
+		if i, found := slices.BinarySearchFunc(trails, one, compareTrails); found {
+			known = trails[i]
+		}
+		return known.firstMissing(&one)
+	default:
+		c := &t.bySender[one.track.sender()]
+		if one.quiet || !t.joins(only, one.track) {
+			c = &t.byTrack[one.track.index()][bit(one.quiet)]
+		}
+		if i := c.find(mark.Slot); i >= 0 {
+			known.touched, known.grades = c.heads[i].touched, c.grades[i]
+		}
+		return known.firstMissing(&one)
+	}
 }
 
 // addAll adds the intervals of some sets that are wanted, each to the row of its slot.
@@ -255,7 +230,7 @@ func (t *table) addSession(row, slot uint32, sets []mapped, during clock.Span, w
 // hide has a row's session be absent.
 func (t *table) hide(row uint32) {
 	t.views[row], t.reported[row] = view{}, pageTicks{}
-	delete(t.stints, row)
+	delete(t.several, row)
 }
 
 // clear empties a row.
@@ -270,21 +245,25 @@ func (t *table) clear(row uint32) {
 	}
 }
 
+// tidied returns the story of a row that has several views.
+func (t *table) tidied(row uint32) *story {
+	s := t.several[row]
+	if s.untidy {
+		s.tidy()
+		s.untidy = false
+	}
+	return &s.story
+}
+
 // read copies a row into a story, whose memory it reuses.
 func (t *table) read(row uint32, s *story) {
-	s.view, s.reported, s.stints, s.trails = t.views[row], t.reported[row], s.stints[:0], s.trails[:0]
-	if s.view != severalViews {
-		s.trails = t.appendTrails(s.trails, row, t.subscriptions[s.subscription].tracks)
+	if only := t.views[row]; only != severalViews {
+		s.view, s.reported, s.stints = only, t.reported[row], s.stints[:0]
+		s.trails = t.appendTrails(s.trails[:0], row, t.subscriptions[only.subscription].tracks)
 		return
 	}
-	s.view, s.stints = view{}, append(s.stints, t.stints[row]...)
-	var few [16]track
-	taken := few[:0]
-	for _, one := range s.stints {
-		taken = append(taken, t.subscriptions[one.subscription].tracks...)
-	}
-	slices.Sort(taken)
-	s.trails = t.appendTrails(s.trails, row, slices.Compact(taken))
+	whole := t.tidied(row)
+	*s = story{stints: append(s.stints[:0], whole.stints...), trails: append(s.trails[:0], whole.trails...)}
 }
 
 // appendTrails appends a row's trails on some tracks, which are in order.
@@ -310,8 +289,8 @@ func (t *table) appendOwnTrails(trails []trail, row uint32, of track) []trail {
 }
 
 func (t *table) bytes() int {
-	const row, stints = 24, 96
-	n := row*cap(t.views) + stints*len(t.stints)
+	const row, tangle = 24, 768
+	n := row*cap(t.views) + tangle*len(t.several)
 	for i := range t.bySender {
 		n += t.bySender[i].bytes()
 	}

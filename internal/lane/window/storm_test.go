@@ -1,0 +1,177 @@
+package window_test
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	gocmp "github.com/google/go-cmp/cmp"
+
+	"example.com/freezeframe/internal/lane"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/summary"
+	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/internal/tools/sim/mix"
+	"example.com/freezeframe/internal/tools/sim/world"
+	"example.com/freezeframe/report"
+)
+
+const opening = 1_800_000_000_000
+
+// stormLane is a lane of a real storm's viewers, as a shard shows it to questions.
+type stormLane struct {
+	*lane.Lane
+	cache   *window.ScanCache
+	stored  []*summary.Set
+	sealing *lane.Stretch
+	streams []*world.Stream
+}
+
+func newStormLane(t *testing.T, config mix.Config) (*stormLane, *mix.Room) {
+	m, err := mix.New(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	l := &stormLane{Lane: lane.New(0, opening), cache: window.NewScanCache(64 << 20)}
+	for seat := range m.Seats() {
+		for nth := 0; ; nth++ {
+			stream := m.Stream(seat, nth)
+			if stream == nil || stream.Person.JoinedAt >= config.Storm.To {
+				break
+			}
+			l.streams = append(l.streams, stream)
+		}
+	}
+	slices.SortStableFunc(l.streams, func(a, b *world.Stream) int { return cmp.Compare(a.Person.JoinedAt, b.Person.JoinedAt) })
+	return l, m.Room(0)
+}
+
+// advance registers those who join before a time, and saves the reports that arrive before it.
+func (l *stormLane) advance(t *testing.T, now int64) {
+	var r report.Report
+	var row report.Row
+	var scratch lane.Scratch
+	for slot, stream := range l.streams {
+		if stream.Person.JoinedAt >= now {
+			break
+		}
+		if slot == l.Len() {
+			l.Register(stream.Person.Session, now)
+		}
+		for next, more := stream.Peek(); more && next.At < now; next, more = stream.Peek() {
+			delivery, _ := stream.Next(&r)
+			row.Set(&r)
+			err := l.SetLayout(uint32(slot), report.AppendLayout(nil, &r))
+			if err == nil {
+				_, err = l.Save(uint32(slot), row.Append(nil), &scratch)
+			}
+			if err == nil && delivery.Twice {
+				_, err = l.Save(uint32(slot), row.Append(nil), &scratch)
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+}
+
+// seal begins a seal, or ends the one that has begun.
+func (l *stormLane) seal(t *testing.T) {
+	if l.sealing == nil {
+		l.sealing = l.Seal()
+		return
+	}
+	encoded, _ := l.sealing.Windows().AppendBinary(nil)
+	set, err := summary.Decode(encoded)
+	if err != nil {
+		t.Fatal(err)
+	}
+	set.KeepAs(uint64(len(l.stored) + 1))
+	l.stored, l.sealing = append(l.stored, set), nil
+}
+
+func (l *stormLane) ScanCache() *window.ScanCache { return l.cache }
+func (l *stormLane) Place() (string, uint32)      { return "room", 0 }
+
+func (l *stormLane) Windows(need *summary.Need) ([]*summary.Set, error) {
+	_, unsealed, _ := l.Outline(need.Ends)
+	return append(summary.Within(l.stored, need.Ends), unsealed...), nil
+}
+
+func (l *stormLane) Outline(ends clock.Span) (stored []uint64, unsealed []*summary.Set, known bool) {
+	for _, s := range summary.Within(l.stored, ends) {
+		stored = append(stored, s.Serial())
+	}
+	unsealed = l.WaitingWindows(ends)
+	if l.sealing != nil {
+		unsealed = append(unsealed, l.sealing.Windows())
+	}
+	return stored, summary.Within(append(unsealed, l.Open().Windows()), ends), true
+}
+
+// anyProbe is about a few seconds from a time on, and some of the senders' streams.
+func anyProbe(dice *rand.Rand, room *mix.Room, from int64) window.Probe {
+	core := clock.Span{From: from, To: from + 1000 + dice.Int64N(14_000)}
+	p := window.Probe{Ruler: window.NewRuler(core, 5000, 5000, clock.Always), Slack: dice.IntN(8) / 6 * dice.IntN(7)}
+	p.Core, p.Opening = p.Ruler.Ticks(core), p.Ruler.Ticks(clock.Span{From: from, To: from + 1500})
+	p.Lead, p.Need = p.Ruler.Ticks(clock.Span{From: from - 5000, To: from - 2500}), (p.Core.Len()+1)/2
+	for i, sender := range room.Stage {
+		for _, track := range sender.Tracks {
+			if i == 0 || from/1000%2 == 0 {
+				stream := window.Stream{From: sender.Participant, Track: track.ID, Kind: track.Kind}
+				p.Streams = append(p.Streams, window.Probed{Stream: stream, Lost: dice.IntN(16) > 0})
+			}
+		}
+	}
+	if dice.IntN(8) == 0 {
+		p.Roll = p.Core &^ (p.Core >> 1)
+	}
+	return p
+}
+
+// The viewers lose packets, reload, hide their tabs, and send their reports late, twice or with no time exchanges.
+func TestAStormsProbesGetThePlainAnswers(t *testing.T) {
+	for seed, twist := range []mix.Twist{"", mix.Steps, mix.Tabs, mix.Unsynced} {
+		t.Run(string(twist), func(t *testing.T) {
+			t.Parallel()
+			const viewers, stepMs = 600, 1000
+			dice, storm := rand.New(rand.NewPCG(uint64(seed), 9)), world.Span{From: opening + 10_000, To: opening + 100_000}
+			l, room := newStormLane(t, mix.Config{Seed: uint64(seed + 1), Start: opening, Length: time.Hour, Seats: viewers, Keynote: viewers, Storm: storm, Twist: twist})
+			var probes []window.Probe
+			rasters, outlivedSeals := map[any]int{}, 0
+			for now := int64(opening + stepMs); now < storm.To; now += stepMs {
+				l.advance(t, now)
+				if second := now / 1000 % 15; second == 0 || second == 2 {
+					l.seal(t)
+				}
+				if now < storm.From {
+					continue
+				}
+				if len(probes) == 0 || dice.IntN(4) == 0 {
+					probes = append(probes, anyProbe(dice, room, now-dice.Int64N(12_000)))
+				}
+				for range 4 {
+					p, person := probes[max(dice.IntN(len(probes)), dice.IntN(len(probes)))], l.streams[dice.IntN(l.Len())].Person
+					p.Until, p.Witnesses = p.Ruler.Span.To+window.Reach+dice.Int64N(2)*60_000, []int{0, 100, 100, 1000}[dice.IntN(4)]
+					p.Skip, p.Named, p.Near = person.ID, []string{person.Participant, room.Stage[0].Participant}, room.Stage[dice.IntN(len(room.Stage))].Relay
+					q := &window.Query{Probes: []window.Probe{p}}
+					got, _ := window.AskSessions(q, l, nil, func() error { return nil })
+					sets, _ := l.Windows(summary.CountNeed(q.Reads()))
+					if want := window.PlainAnswer(&p, l.Roster(), sets); !window.SameAnswers(want, &got.Probes[0]) {
+						t.Fatalf("at %d, for %+v (-plain +got):\n%s", now-opening, p, gocmp.Diff(want, &got.Probes[0], window.EqualAnswers))
+					}
+					x := window.RasterFor(l.cache, l, &p)
+					if blocks, known := rasters[x]; x != nil && known && blocks < len(l.stored) {
+						outlivedSeals++
+					}
+					rasters[x] = len(l.stored)
+				}
+			}
+			if outlivedSeals < 10 {
+				t.Errorf("a raster outlived a seal only %d times", outlivedSeals)
+			}
+		})
+	}
+}
