@@ -171,8 +171,9 @@ func (k *keptCount) listWitnesses(a *asking, special map[uint32]status) {
 	}
 	serves := limit <= mostKeptWitnesses
 	for slot, is := range special {
-		differs := max(is, leftOut) != max(k.witnessed(slot), leftOut)
-		serves = serves && !(differs && k.wouldList(a.roster.ID(slot)))
+		if differs := max(is, leftOut) != max(k.witnessed(slot), leftOut); differs && k.wouldList(a.roster.ID(slot)) {
+			serves = false
+		}
 	}
 	if serves {
 		before := sort.Search(min(limit, len(k.witnesses)), func(i int) bool { return a.bar != "" && k.witnesses[i].Session > a.bar })

@@ -134,7 +134,7 @@ func anyProbe(dice *rand.Rand, room *mix.Room, from int64) window.Probe {
 // The viewers lose packets, reload, hide their tabs, and send their reports late, twice or with no time exchanges.
 func TestAStormsProbesGetThePlainAnswers(t *testing.T) {
 	for seed, twist := range []mix.Twist{"", mix.Steps, mix.Tabs, mix.Unsynced} {
-		t.Run(string(twist), func(t *testing.T) {
+		t.Run(cmp.Or(string(twist), "plain"), func(t *testing.T) {
 			t.Parallel()
 			const viewers, stepMs = 600, 1000
 			dice, storm := rand.New(rand.NewPCG(uint64(seed), 9)), world.Span{From: opening + 10_000, To: opening + 100_000}
