@@ -79,7 +79,7 @@ func NewScanCache(limit int) *ScanCache {
 		places:        ttlcache.New[placeKey, *place](limit - 2*(limit/roomsShare) - limit/totalsShare),
 		totals:        ttlcache.New[totalsKey, *summary.Totals](limit / totalsShare),
 		pages:         ttlcache.New[placeKey, *vettedPage](limit / roomsShare),
-		leastSessions: 512,
+		leastSessions: 256,
 	}
 }
 
