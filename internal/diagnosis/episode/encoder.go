@@ -91,6 +91,7 @@ func cameraIn(a *account.Account, find finder) (all []output) {
 		return append(slices.Delete(rates, 0, len(rates)/usualReports), frames)
 	}
 	squeezed, floor := false, leastRTT(a)
+	all = make([]output, 0, len(a.Reports))
 	for i := range a.Reports {
 		o, known := outputAt(a, i, find)
 		if !known {

@@ -177,7 +177,7 @@ func touched(viewings []*viewing, counts func(*sample) bool) spans {
 	for _, v := range viewings {
 		for i := range v.samples {
 			if b := &v.samples[i]; !b.excused && counts(b) {
-				all = append(all, b.span.Widen(0, VagueErrMs/2))
+				all = appendSpan(all, b.span.Widen(0, VagueErrMs/2))
 			}
 		}
 	}

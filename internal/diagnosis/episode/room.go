@@ -136,7 +136,7 @@ func (q *Search) fetchOthers(question Question) ([]account.Account, error) {
 func cleaned(accounts []account.Account) []account.Account {
 	for i := range accounts {
 		a := &accounts[i]
-		if slices.ContainsFunc(a.Reports, func(r account.Placed) bool { return r.At.Err > VagueErrMs/2 }) {
+		if hasReport(a, func(r *account.Placed) bool { return r.At.Err > VagueErrMs/2 }) {
 			a.Reports = slices.Clone(a.Reports)
 			sharpen(a)
 		}

@@ -28,7 +28,17 @@ type Sender struct {
 }
 
 func sends(a *account.Account) bool {
-	return slices.ContainsFunc(a.Reports, func(r account.Placed) bool { return len(r.Sent) > 0 })
+	return hasReport(a, func(r *account.Placed) bool { return len(r.Sent) > 0 })
+}
+
+// hasReport reports whether one of an account's reports passes a test. It copies none, as each is some hundred bytes.
+func hasReport(a *account.Account, test func(*account.Placed) bool) bool {
+	for i := range a.Reports {
+		if test(&a.Reports[i]) {
+			return true
+		}
+	}
+	return false
 }
 
 func sendersOf(accounts []account.Account) map[string]*Sender {
@@ -311,12 +321,7 @@ func byID(stream window.Stream) finder {
 }
 
 func carries(a *account.Account, find finder) bool {
-	for i := range a.Reports {
-		if find(&a.Reports[i]) != nil {
-			return true
-		}
-	}
-	return false
+	return hasReport(a, func(r *account.Placed) bool { return find(r) != nil })
 }
 
 // knows reports whether any of the sender's reports lists the stream's id.

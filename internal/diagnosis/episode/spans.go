@@ -16,7 +16,7 @@ func byStart(a, b clock.Span) int { return cmp.Compare(a.From, b.From) }
 func unite(all []clock.Span) spans {
 	all = slices.Clone(all)
 	slices.SortFunc(all, byStart)
-	var set spans
+	set := spans(all[:0])
 	for _, s := range all {
 		switch last := len(set) - 1; {
 		case s.Empty():
@@ -26,7 +26,10 @@ func unite(all []clock.Span) spans {
 			set = append(set, s)
 		}
 	}
-	return set
+	if len(set) == 0 {
+		return nil
+	}
+	return slices.Clip(set)
 }
 
 // appendSpan adds to a list that will be united. Most spans only prolong the one before.
@@ -99,6 +102,9 @@ func (set spans) within(other spans) (both spans) {
 }
 
 func (set spans) minus(other spans) spans {
+	if len(set) == 0 {
+		return nil
+	}
 	gaps := spans{clock.Always}
 	for _, s := range other {
 		gaps[len(gaps)-1].To = s.From

@@ -13,7 +13,10 @@ import (
 // tracks that the sender never had, and those of one kind all get the same answer.
 type trackCache struct {
 	ids   map[string]bool
-	times map[window.Stream]trackTimes
+	times map[window.Stream]*trackTimes
+	// last is the stream that was asked about last, and lastTimes its times. One is asked about for each sample in turn.
+	last      window.Stream
+	lastTimes *trackTimes
 }
 
 type trackTimes struct {
@@ -33,12 +36,17 @@ type trackTimes struct {
 
 func (s *Sender) trackIDs() map[string]bool {
 	if s.tracks.ids == nil {
-		s.tracks = trackCache{map[string]bool{}, map[window.Stream]trackTimes{}}
+		s.tracks = trackCache{ids: map[string]bool{}, times: map[window.Stream]*trackTimes{}}
 		for _, a := range s.accounts {
+			var before []report.Sent
 			for i := range a.Reports {
-				for j := range a.Reports[i].Sent {
-					s.tracks.ids[a.Reports[i].Sent[j].Track] = true
+				sent := a.Reports[i].Sent
+				for j := range sent {
+					if j >= len(before) || before[j].Track != sent[j].Track {
+						s.tracks.ids[sent[j].Track] = true
+					}
 				}
+				before = sent
 			}
 		}
 	}
@@ -53,13 +61,17 @@ func (s *Sender) fewTrackIDs() []string {
 	return slices.Sorted(maps.Keys(s.trackIDs()))
 }
 
-func (s *Sender) timesOf(stream window.Stream) trackTimes {
+func (s *Sender) timesOf(stream window.Stream) *trackTimes {
+	if s.tracks.lastTimes != nil && s.tracks.last == stream {
+		return s.tracks.lastTimes
+	}
 	key := stream
 	if !s.knows(stream) {
 		key.Track = ""
 	}
 	times, known := s.tracks.times[key]
 	if !known {
+		times = new(trackTimes)
 		if stream.Kind == report.Audio {
 			times.pauses = s.findPauses(stream)
 		} else {
@@ -77,5 +89,6 @@ func (s *Sender) timesOf(stream window.Stream) trackTimes {
 		times.stranded, times.heard = s.findStranded(stream)
 		s.tracks.times[key] = times
 	}
+	s.tracks.last, s.tracks.lastTimes = stream, times
 	return times
 }

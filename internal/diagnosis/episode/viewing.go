@@ -221,15 +221,18 @@ func (v *viewing) learnUsual() bool {
 			return false
 		}
 	}
-	seen := 0
+	// All the samples of one trouble have the same healthy ones before them.
+	seen, baseline, baselineFrom := 0, usual{}, -1
 	for i := range v.samples {
 		if seen < len(healthy) && healthy[seen] == &v.samples[i] {
 			seen++
 		}
 		near := viewing{samples: v.samples[max(0, i-1):min(len(v.samples), i+2)]}
 		if near.has(func(b *sample) bool { return b.sign != symptom.Fine || b.unusual() }) {
-			from := max(0, seen-usualReports)
-			v.samples[i].usual = usualOf(healthy[from:min(len(healthy), from+usualReports)])
+			if from := max(0, seen-usualReports); from != baselineFrom {
+				baseline, baselineFrom = usualOf(healthy[from:min(len(healthy), from+usualReports)]), from
+			}
+			v.samples[i].usual = baseline
 		}
 	}
 	v.followLayer()

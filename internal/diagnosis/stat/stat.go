@@ -11,9 +11,19 @@ func Median(values []int64) int64 {
 	if len(values) == 0 {
 		return 0
 	}
-	values = append(make([]int64, 0, 16), values...)
-	slices.Sort(values)
-	return values[len(values)/2]
+	const few = 16
+	if len(values) > few {
+		return slices.Sorted(slices.Values(values))[len(values)/2]
+	}
+	// A baseline is taken for each report, so this sorts by insertion with no branch that noisy values could mislead.
+	var sorted [few]int64
+	for n, value := range values {
+		for i := range n {
+			sorted[i], value = min(sorted[i], value), max(sorted[i], value)
+		}
+		sorted[n] = value
+	}
+	return sorted[len(values)/2]
 }
 
 func Percent[T int | int64](part, whole T) T { return part * 100 / max(1, whole) }
