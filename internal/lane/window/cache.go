@@ -79,7 +79,7 @@ func NewScanCache(limit int) *ScanCache {
 		places:        ttlcache.New[placeKey, *place](limit - 2*(limit/roomsShare) - limit/totalsShare),
 		totals:        ttlcache.New[totalsKey, *summary.Totals](limit / totalsShare),
 		pages:         ttlcache.New[placeKey, *vettedPage](limit / roomsShare),
-		leastSessions: 512,
+		leastSessions: 256,
 	}
 }
 
@@ -137,8 +137,8 @@ func (m *ScanCache) placeOf(key placeKey) *place {
 
 // plan answers a probe if that needs nothing but a raster, and otherwise notes where its raster is or would be.
 func (m *ScanCache) plan(a *asking, lane Caching) {
-	page, aligned := pageOf(a.probe.Ruler)
-	if !aligned || a.probe.Core == 0 {
+	page, fits := pageOf(a.probe.Ruler)
+	if !fits || a.probe.Core == 0 {
 		return
 	}
 	a.place = m.placeOf(placeKey{roster: weak.Make(a.roster), page: page})
@@ -224,7 +224,7 @@ func (at *place) ask(a *asking, h *holdings, shared *room) (apart senderSet) {
 		at.queries.Store(0)
 		at.tried.Store(true)
 		shared.stormUntil.Store(at.cache.now.Load() + unusedMs)
-		x = newRaster(at.key.page, at.key.apart, &shared.relayNames, a.roster, h.kept)
+		x = newRaster(at.key.page, at.key.apart, &shared.relayNames, a.roster, h)
 		if x != nil {
 			state, apart = x.ask(a, h)
 		}
