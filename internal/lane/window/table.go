@@ -1,0 +1,301 @@
+package window
+
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/symptom"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/summary"
+)
+
+// table holds the stories of a lane's sessions, with a row for each. It is laid out by sender, so that a count reads
+// the few words that tell of a calm session, and the trails of only those who had a sign.
+//
+// Everything in it is a union of ticks. So intervals may be added in any order, and more than once.
+type table struct {
+	page
+	*legend
+	// joined says, by sender, that the signs of loss on all their tracks go on one trail, if a session has one view.
+	// That suits a probe that treats those tracks alike, as nearly all do. Senders beyond its end are not joined.
+	joined []bool
+
+	// By row, views has each session's only view, or else none or severalViews. Reported is for an only view.
+	views    []view
+	reported []pageTicks
+	// several has the whole stories of those who had several views. Columns have nothing of them.
+	several map[uint32]*tangle
+	// bySender has the joined trails, and a place for each session with any sign on that sender.
+	bySender []column
+	// byTrack has the other trails: those of loss, and those of silence.
+	byTrack [][2]column
+}
+
+// tangle is a story that is tidied only when it is read, so that a client who invents views or tracks costs no more than a sort.
+type tangle struct {
+	story
+	untidy bool
+}
+
+var severalViews = view{subscription: ^uint32(0)}
+
+// reset empties the table, and keeps its memory.
+func (t *table) reset(l *legend, p page) {
+	t.legend, t.page, t.joined, t.views, t.reported = l, p, nil, t.views[:0], t.reported[:0]
+	clear(t.several)
+	for i := range t.bySender {
+		t.bySender[i].reset()
+	}
+	for i := range t.byTrack {
+		t.byTrack[i][0].reset()
+		t.byTrack[i][1].reset()
+	}
+	t.bySender, t.byTrack = t.bySender[:0], t.byTrack[:0]
+}
+
+// grow makes room for so many rows, and for all of the legend's tracks.
+func (t *table) grow(rows int) {
+	t.views, t.reported = lengthened(t.views, rows), lengthened(t.reported, rows)
+	// Columns past the end are empty, and may have memory to reuse.
+	senders, tracks := len(t.senders.list), len(t.tracks)
+	t.bySender, t.byTrack = slices.Grow(t.bySender, senders-len(t.bySender))[:senders], slices.Grow(t.byTrack, tracks-len(t.byTrack))[:tracks]
+}
+
+// mapped is a set, and its numbers in the terms of a table's legend.
+type mapped struct {
+	set *summary.Set
+	*mapping
+}
+
+// viewOf returns none for a run that names no shape of the set.
+func (t *table) viewOf(s mapped, run *summary.Interval) view {
+	if run.ID >= uint32(len(s.views)) {
+		return view{}
+	}
+	if s.views[run.ID].subscription == 0 {
+		s.views[run.ID] = t.viewOfShape(s.mapping, s.set, &s.set.Shapes[run.ID])
+	}
+	return s.views[run.ID]
+}
+
+// attend adds a run of Watching, which must overlap what the table covers. If the row has any trail, it must not give it a second view.
+func (t *table) attend(row uint32, s mapped, run *summary.Interval) {
+	v := t.viewOf(s, run)
+	first, second := t.ticks(run.From, run.From+int64(run.Length))
+	switch only := t.views[row]; {
+	case v.subscription == 0 || run.Length <= 0:
+	case only == v || only.subscription == 0:
+		t.views[row] = v
+		t.reported[row].add(first, second)
+	case only == severalViews:
+		s := t.several[row]
+		s.stints, s.untidy = append(s.stints, stint{v, pageTicks{first, second}}), true
+	default:
+		if t.several == nil {
+			t.several = map[uint32]*tangle{}
+		}
+		t.several[row] = &tangle{story{stints: []stint{{only, t.reported[row]}, {v, pageTicks{first, second}}}}, true}
+		t.views[row], t.reported[row] = severalViews, pageTicks{}
+	}
+}
+
+// trailOf returns a mark as a trail. It is on noTrack if nobody is judged on its stream.
+func (t *table) trailOf(s mapped, mark *summary.Interval) trail {
+	one := trail{track: s.trackOf(mark), quiet: mark.Traits.Sign() == symptom.Quiet}
+	one.touched[0], one.touched[1] = t.ticks(mark.From, mark.From+int64(mark.Length))
+	one.add(mark.Traits, one.touched[0], one.touched[1])
+	return one
+}
+
+func (s mapped) trackOf(mark *summary.Interval) track {
+	if mark.ID >= uint32(len(s.tracks)) || mark.Length <= 0 {
+		return noTrack
+	}
+	return s.tracks[mark.ID]
+}
+
+// mark adds a mark, which must overlap what the table covers. It is joined only if the row's view has been added before.
+func (t *table) mark(row uint32, s mapped, one *summary.Interval) {
+	of, quiet, only := s.trackOf(one), one.Traits.Sign() == symptom.Quiet, t.views[row]
+	if of == noTrack {
+		return
+	}
+	if only == severalViews {
+		whole := t.several[row]
+		whole.trails, whole.untidy = append(whole.trails, t.trailOf(s, one)), true
+		return
+	}
+	first, second := t.ticks(one.From, one.From+int64(one.Length))
+	c := &t.bySender[of.sender()]
+	i := c.of(row)
+	if quiet || !t.joins(only, of) {
+		c.heads[i].depth |= hasTracks
+		c = &t.byTrack[of.index()][bit(quiet)]
+		i = c.of(row)
+	}
+	c.heads[i].touched.add(first, second)
+	heavy := c.grades[i].add(one.Traits, first, second)
+	c.heads[i].depth |= depth(bit(heavy)) * hasHeavy
+}
+
+// joins reports whether the loss on a track of a session with one view goes on the sender's trail. Loss on a track that it did not take in does not count.
+func (t *table) joins(only view, of track) bool {
+	if int(of.sender()) >= len(t.joined) || !t.joined[of.sender()] {
+		return false
+	}
+	taken := t.subscriptions[only.subscription].tracks
+	if len(taken) == len(t.tracks) {
+		return true
+	}
+	_, found := slices.BinarySearch(taken, of)
+	return found
+}
+
+// firstMissingOfRun returns the first tick on which a run would add to its row, or pageLength.
+func (t *table) firstMissingOfRun(s mapped, run *summary.Interval) int {
+	var known pageTicks
+	switch v, only := t.viewOf(s, run), t.views[run.Slot]; only {
+	case v:
+		known = t.reported[run.Slot]
+	case severalViews:
+		stints := t.tidied(run.Slot).stints
+		if i, found := slices.BinarySearchFunc(stints, stint{view: v}, compareStints); found {
+			known = stints[i].ticks
+		}
+	}
+	return known.firstMissing(t.ticks(run.From, run.From+int64(run.Length)))
+}
+
+// firstMissingOfMark is the same for a mark.
+func (t *table) firstMissingOfMark(s mapped, mark *summary.Interval) int {
+	var known trail
+	switch one, only := t.trailOf(s, mark), t.views[mark.Slot]; {
+	case one.track == noTrack:
+		return pageLength
+	case only == severalViews:
+		trails := t.tidied(mark.Slot).trails
+		if i, found := slices.BinarySearchFunc(trails, one, compareTrails); found {
+			known = trails[i]
+		}
+		return known.firstMissing(&one)
+	default:
+		c := &t.bySender[one.track.sender()]
+		if one.quiet || !t.joins(only, one.track) {
+			c = &t.byTrack[one.track.index()][bit(one.quiet)]
+		}
+		if i := c.find(mark.Slot); i >= 0 {
+			known.touched, known.grades = c.heads[i].touched, c.grades[i]
+		}
+		return known.firstMissing(&one)
+	}
+}
+
+// addAll adds the intervals of some sets that are wanted, each to the row of its slot.
+func (t *table) addAll(sets []mapped, wanted func(*summary.Interval) bool) {
+	for _, s := range sets {
+		s.set.Watching.Near(t.covers, func(run *summary.Interval) bool {
+			if int(run.Slot) < len(t.views) && wanted(run) {
+				t.attend(run.Slot, s, run)
+			}
+			return true
+		})
+	}
+	for _, s := range sets {
+		s.set.Marks.Near(t.covers, func(mark *summary.Interval) bool {
+			if int(mark.Slot) < len(t.views) && wanted(mark) {
+				t.mark(mark.Slot, s, mark)
+			}
+			return true
+		})
+	}
+}
+
+// addSession is addAll for one slot's intervals in a part of what the table covers.
+func (t *table) addSession(row, slot uint32, sets []mapped, during clock.Span, wanted func(*summary.Interval) bool) {
+	for _, s := range sets {
+		s.set.Watching.OfSession(slot, during, func(run *summary.Interval) {
+			if wanted(run) {
+				t.attend(row, s, run)
+			}
+		})
+	}
+	for _, s := range sets {
+		s.set.Marks.OfSession(slot, during, func(mark *summary.Interval) {
+			if wanted(mark) {
+				t.mark(row, s, mark)
+			}
+		})
+	}
+}
+
+// hide has a row's session be absent.
+func (t *table) hide(row uint32) {
+	t.views[row], t.reported[row] = view{}, pageTicks{}
+	delete(t.several, row)
+}
+
+// clear empties a row.
+func (t *table) clear(row uint32) {
+	t.hide(row)
+	for i := range t.bySender {
+		t.bySender[i].clear(row)
+	}
+	for i := range t.byTrack {
+		t.byTrack[i][0].clear(row)
+		t.byTrack[i][1].clear(row)
+	}
+}
+
+// tidied returns the story of a row that has several views.
+func (t *table) tidied(row uint32) *story {
+	s := t.several[row]
+	if s.untidy {
+		s.tidy()
+		s.untidy = false
+	}
+	return &s.story
+}
+
+// read copies a row into a story, whose memory it reuses.
+func (t *table) read(row uint32, s *story) {
+	if only := t.views[row]; only != severalViews {
+		s.view, s.reported, s.stints = only, t.reported[row], s.stints[:0]
+		s.trails = t.appendTrails(s.trails[:0], row, t.subscriptions[only.subscription].tracks)
+		return
+	}
+	whole := t.tidied(row)
+	*s = story{stints: append(s.stints[:0], whole.stints...), trails: append(s.trails[:0], whole.trails...)}
+}
+
+// appendTrails appends a row's trails on some tracks, which are in order.
+func (t *table) appendTrails(trails []trail, row uint32, tracks []track) []trail {
+	byTrack := false
+	for n, of := range tracks {
+		if n == 0 || of.sender() != tracks[n-1].sender() {
+			c := &t.bySender[of.sender()]
+			i := c.find(row)
+			trails, byTrack = c.appendTrail(trails, i, of, false), i >= 0 && c.heads[i].depth&hasTracks != 0
+		}
+		if byTrack {
+			trails = t.appendOwnTrails(trails, row, of)
+		}
+	}
+	return trails
+}
+
+// appendOwnTrails appends a row's trails on one track, but not a joined one.
+func (t *table) appendOwnTrails(trails []trail, row uint32, of track) []trail {
+	loss, silence := &t.byTrack[of.index()][0], &t.byTrack[of.index()][1]
+	return silence.appendTrail(loss.appendTrail(trails, loss.find(row), of, false), silence.find(row), of, true)
+}
+
+func (t *table) bytes() int {
+	const row, tangle = 24, 768
+	n := row*cap(t.views) + tangle*len(t.several)
+	for i := range t.bySender {
+		n += t.bySender[i].bytes()
+	}
+	for i := range t.byTrack {
+		n += t.byTrack[i][0].bytes() + t.byTrack[i][1].bytes()
+	}
+	return n
+}
