@@ -51,12 +51,16 @@ func (r *overheard) Round(q rules.Question) (rules.Answer, error) {
 // observe adds the observations to the verdict of a hearing.
 func (d *Service) observe(ctx context.Context, h *hearing, v *verdict.Verdict, complaint verdict.Complaint) error {
 	v.Reading.Complaint = complaint
+	// Whether the finding rests on the panel does not depend on whom an observation counts.
+	defer func(judged panelUse) { h.panel = judged }(h.panel)
 	now := clock.Always.To
 	if !h.closed() {
 		now = d.now().UnixMilli()
 	}
 	err := observation.Add(v, &observation.Ticket{
 		Participant: h.participant, Span: h.span, Complaint: complaint, Now: now,
+		// A crowd that has only just joined has few reports, and owes many.
+		Audience: max(h.audience(), h.first.Coverage.Missing),
 		Accounts: h.heard.own, Registrations: h.first.Registrations,
 	}, observedRoom{&h.heard, ctx})
 	if !h.closed() {
@@ -95,6 +99,8 @@ func (r observedRoom) Grid(grid window.Grid) ([]window.Series, error) {
 	}
 	return answer.Windows.Grids[0].Series(), nil
 }
+
+func (r observedRoom) OfPanel() bool { return r.hearing.panel == panelCompared }
 
 func (r observedRoom) Reports(ends clock.Span) (int, error) {
 	answer, err := r.hearing.ask(r.ctx, &scan.Question{Coverage: &scan.CoverageQuestion{Ends: ends}})

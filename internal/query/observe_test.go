@@ -184,3 +184,20 @@ func TestOnlyAProvisionalVerdictMayLackAnObservation(t *testing.T) {
 		}
 	}
 }
+
+func TestMeanwhileNeverCountsAllOfACrowd(t *testing.T) {
+	t.Parallel()
+	rooms := &panelRooms{Rooms: onlyWith(webcast.people, nil), from: webcast.people - 1}
+	for _, who := range []string{"offline", "tv"} {
+		orPanic(0, rooms.AddSession("1", &report.Session{ID: who, Participant: who, Role: report.Viewer, JoinedAt: start}))
+	}
+	for second := range 8 {
+		orPanic(0, rooms.AddReport("1", "offline", webcast.report(8, second)))
+	}
+	for who, want := range map[string]string{"offline": "others of the panel on the same streams and relay", "tv": "no report has come from their app."} {
+		v := orPanic(query.New(rooms, rooms.End).Verdict(t.Context(), "1", who, seconds(5, 20), query.Options{}))
+		if !strings.Contains(v.Sentence, want) || v.Panel != 0 || rooms.everybody.Load() > 0 {
+			t.Errorf("got %q, with the panel %d and %d questions on everybody", v.Sentence, v.Panel, rooms.everybody.Load())
+		}
+	}
+}

@@ -13,6 +13,8 @@ const (
 	meanwhileMs = 60_000
 	// sharedPercent of the others, hit in one second, is more than their own links explain.
 	sharedPercent = 20
+	// smallRoom is the largest audience of which all relays and streams are looked at.
+	smallRoom = 300
 )
 
 // meanwhile says how the others fared while the person's own reports are missing. It asks for one grid.
@@ -33,12 +35,17 @@ func (o *observer) meanwhile() error {
 	if last != nil {
 		grid.Relay, grid.From = last.Relay, sendersIn(last, o.Participant)
 	}
+	// A crowd's grid of all relays costs many tickets, and says little of somebody whose own streams are not known.
+	if len(grid.From) == 0 && o.Audience > smallRoom {
+		return nil
+	}
 	series, err := o.room.Grid(grid)
 	if err != nil {
 		return err
 	}
 	if others := o.othersIn(&grid, series, gap); others.watching > 0 {
-		o.note(verdict.Meanwhile, gap, meanwhileWords(others, grid.Relay, last != nil))
+		others.ofPanel = o.room.OfPanel()
+		o.note(verdict.Meanwhile, gap, meanwhileWords(others, grid.Relay, len(grid.From) > 0))
 	}
 	return nil
 }
@@ -65,6 +72,8 @@ type fared struct {
 	watching, hit int64
 	// sharedMs is for how long many of them were hit together, and heardMs how much of the gap any has reported on.
 	sharedMs, heardMs int64
+	// ofPanel says that only a large room's panel was counted.
+	ofPanel bool
 }
 
 func (o *observer) othersIn(grid *window.Grid, series []window.Series, gap clock.Span) (f fared) {

@@ -38,6 +38,8 @@ type Room interface {
 	// Audience returns how the streams that the person sent fared around the span.
 	Audience() ([]window.Series, error)
 	Grid(window.Grid) ([]window.Series, error)
+	// OfPanel reports whether the grids so far have counted only a large room's panel.
+	OfPanel() bool
 	// Reports counts the room's reports that end in a span.
 	Reports(ends clock.Span) (int, error)
 }
@@ -49,6 +51,8 @@ type Ticket struct {
 	Complaint   verdict.Complaint
 	// Now is when it is asked. Once the span is closed, it is the end of time, so that a recording gives the same.
 	Now int64
+	// Audience is about how many sessions were in the room.
+	Audience int
 	// Accounts are the person's own.
 	Accounts []account.Account
 	// Registrations are those of their sessions that have a remark or have never reported, with left_at.

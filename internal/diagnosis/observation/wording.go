@@ -189,6 +189,9 @@ func meanwhileWords(f fared, relay string, sameStreams bool) words {
 	if relay != "" {
 		where += " and relay " + relay
 	}
+	if f.ofPanel {
+		where = "of the panel " + where
+	}
 	others := fmt.Sprintf("the %d others %s", f.watching, where)
 	if f.watching == 1 {
 		others = "the one other viewer " + where
