@@ -30,6 +30,9 @@ type Remark struct {
 	Measured Flag `json:"measured,omitzero"`
 }
 
+// UnmeasuredStay, in ms, is for how long an unmeasured session with no left_at is taken to be in its room.
+const UnmeasuredStay = 4 * 3_600_000
+
 // Unmeasured reports whether the session's player cannot report, so that it owes nothing.
 func (r Remark) Unmeasured() bool { return r.Measured == False }
 

@@ -191,7 +191,7 @@ func TestMeanwhileNeverCountsAllOfACrowd(t *testing.T) {
 	for _, who := range []string{"offline", "tv"} {
 		orPanic(0, rooms.AddSession("1", &report.Session{ID: who, Participant: who, Role: report.Viewer, JoinedAt: start}))
 	}
-	for second := range 8 {
+	for second := range int64(8) {
 		orPanic(0, rooms.AddReport("1", "offline", webcast.report(8, second)))
 	}
 	for who, want := range map[string]string{"offline": "others of the panel on the same streams and relay", "tv": "no report has come from their app."} {

@@ -13,20 +13,15 @@ import (
 	"example.com/freezeframe/report"
 )
 
-// All in ms.
-const (
-	// longestSilentStayMs is for how long a session that never reported, and has no left_at, is taken to be in the room.
-	longestSilentStayMs = 4 * 3_600_000
-	// handOverMs is by how much a stay may outlast the start of the one that replaces it.
-	handOverMs = 3000
-)
+// handOverMs is by how much a stay may outlast the start of the one that replaces it.
+const handOverMs = 3000
 
 // removals are the words by which a left_reason says that the stay was ended for the person.
 var removals = []string{"removed", "kicked", "kick", "banned", "ejected", "evicted", "moderator", "duplicate", "replaced"}
 
 // stayOf is the time for which the backend has a session in the room.
 func stayOf(s *report.Session) clock.Span {
-	return clock.Span{From: s.JoinedAt, To: cmp.Or(s.LeftAt, s.JoinedAt+longestSilentStayMs)}
+	return clock.Span{From: s.JoinedAt, To: cmp.Or(s.LeftAt, s.JoinedAt+report.UnmeasuredStay)}
 }
 
 // unmeasured observes a stay on a player that cannot report.
@@ -56,7 +51,10 @@ func (o *observer) noReports() error {
 	}
 	var silent clock.Span
 	for i := range o.Registrations {
-		silent = silent.Cover(stayOf(&o.Registrations[i]).Intersect(o.Span))
+		// An older session with no left_at may have ended long ago.
+		if s := &o.Registrations[i]; s.LeftAt != 0 || s.JoinedAt >= episode.Reads(o.Span).From {
+			silent = silent.Cover(stayOf(s).Intersect(o.Span))
+		}
 	}
 	// One who joined shortly before the span is likely to complain of that, wherever their left_at lies.
 	recently := clock.Span{From: episode.Reads(o.Span).From, To: o.Span.To - overdueMs}

@@ -62,7 +62,7 @@ func unmeasuredWords(p person) words {
 	}
 }
 
-// noReportsWords has counsel only for a stay that began near the span. An older one may have ended long before, with no left_at yet.
+// noReportsWords has counsel only for a stay that began near the span. Of an older one, only its left_at tells.
 func noReportsWords(p person, howLong string, justJoined bool) words {
 	w := words{clause: fmt.Sprintf("%s was registered%s, and no report has come from their app", p.name, howLong)}
 	if justJoined {

@@ -52,7 +52,11 @@ func RestOf(lane Lane, late clock.Span) Rest {
 		stay := StayOf(r.Stay(slot), saved.Ending())
 		rest.Span = rest.Span.Cover(stay.Span).Cover(saved.Extent())
 		rest.Sessions++
-		if stay.Open && !r.Remark(slot).Unmeasured() {
+		switch {
+		case !stay.Open:
+		case r.Remark(slot).Unmeasured():
+			rest.Span = rest.Span.Cover(clock.Span{From: stay.From, To: stay.From + report.UnmeasuredStay})
+		default:
 			rest.Unended = rest.Plus(Unended{1, rateMs / max(saved.Dur, report.DefaultDur)})
 		}
 	}
