@@ -56,6 +56,28 @@ func (v *viewing) faintIn(span clock.Span) bool {
 	return false
 }
 
+// dilutedIn reports whether a long report in a span lacks enough speech for an episode, had that come at once, and far more than the viewer's others do.
+// Spread over so long a time, it passes for the hiccups of an ordinary line.
+func (v *viewing) dilutedIn(span clock.Span) bool {
+	const usualOneIn = 4
+	var concealedMs, reportedMs, worstMs, worstDur int64
+	for i := 0; i < len(v.account.Reports) && v.Kind == report.Audio; i++ {
+		r := &v.account.Reports[i]
+		at := slices.IndexFunc(r.Received, func(t report.Received) bool { return t.Track == v.Track && t.From == v.From })
+		if at < 0 || r.Received[at].EverPaused() {
+			continue
+		}
+		t, dur := &r.Received[at], r.Interval().Length()
+		ms := max(0, min(dur, count(t.ConcealedMs)))
+		concealedMs, reportedMs = concealedMs+ms, reportedMs+dur
+		if dur > LongMs && r.Interval().Overlaps(span) && count(t.Lost) >= leastExplainPackets && ms > worstMs {
+			worstMs, worstDur = ms, dur
+		}
+	}
+	restMs := reportedMs - worstDur
+	return worstMs >= 2*NoticeMs && restMs > 0 && usualOneIn*(concealedMs-worstMs)*worstDur < worstMs*restMs
+}
+
 // frozeAsItBegan reports whether a picture lost packets in a session's first moments, and its browser booked long freezes then.
 // The wait for a first picture is excused, but it loses no packets. A picture that resumes may book those of its absence.
 func (v *viewing) frozeAsItBegan(span clock.Span) bool {
@@ -174,7 +196,7 @@ func (v *viewing) undatedIn(span clock.Span) bool {
 func (q *Search) noteDoubts(sessions [][]*viewing) {
 	q.Misdated = q.jumpedOutOfReach()
 	for _, v := range slices.Concat(sessions...) {
-		q.Faint, q.unshown = q.Faint || v.faintIn(q.Span) || v.frozeAsItBegan(q.Span), q.unshown || v.unshownIn(q.Span, q.Senders[v.From])
+		q.Faint, q.unshown = q.Faint || v.faintIn(q.Span) || v.dilutedIn(q.Span) || v.frozeAsItBegan(q.Span), q.unshown || v.unshownIn(q.Span, q.Senders[v.From])
 		q.silentMicrophone = q.silentMicrophone || v.missedSilentMicrophone(q.Span, q.Senders[v.From])
 		q.BesideSwitch = q.BesideSwitch || v.lostBesideSwitch(q.Span, q.Senders[v.From]) || v.failedInMargins(q.Span, q.Senders[v.From])
 		q.MissedSlides = q.MissedSlides || v.missedSlides(q.Span, q.Senders[v.From])

@@ -103,5 +103,15 @@ func restsOnSendersPace(f *facts) bool { return f.found.branch == branchKeptPace
 
 // blamesSendersRelayThatServed: only this room accuses the sender's relay of failing its own people, and it went on serving several of them.
 func blamesSendersRelayThatServed(f *facts) bool {
-	return blamesSendersRelay(f) && everybodyHit(f) && !restsOnOtherRooms(f) && !sparedOnSendersRelay(f) && f.servedOn(f.sender.Relay) >= episode.Several
+	onlyThisRoom := blamesSendersRelay(f) && everybodyHit(f) && !restsOnOtherRooms(f) && !sparedOnSendersRelay(f)
+	return onlyThisRoom && f.servedOn(f.sender.Relay) >= episode.Several && !multitudeOnSendersRelayLostAnother(f)
+}
+
+// multitudeOnSendersRelayLostAnother: a large part of its viewers lost some other sender from the same second on, whom those elsewhere kept.
+// So the relay failed many of its people then, however many it served.
+func multitudeOnSendersRelayLostAnother(f *facts) bool {
+	return f.anyOther(func(from string) bool {
+		here, elsewhere := f.frozeTogether(from, on(f.sender.Relay)), f.frozeTogether(from, beside(f.sender.Relay))
+		return here.hit >= multitude && here.atLeast(troubledPercent) && elsewhere.spared >= multitude && !elsewhere.atLeast(privatePercent)
+	})
 }

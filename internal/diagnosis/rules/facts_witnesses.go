@@ -374,6 +374,9 @@ func othersGotNoPictureEither(f *facts) truth {
 	if blamesEncoder(f) && packetsGaveNoPicture(f) && !pictureNeverLeft(f) || pictureOutlastedSendersTrouble(f) {
 		return no // the frames were made
 	}
+	if f.Lossy && senderLostHeavily(f) && !senderRecoveredEarly(f) {
+		return yes // so heavy a loss may leave no frame of a small picture
+	}
 	return given(true, !f.Undecoded || !f.allPeers(func(p *episode.PeerLink) bool {
 		return shareOf(p.Reports(), f.CoreSpan(), func(r *account.Placed) bool {
 			return slices.ContainsFunc(r.Received, func(t report.Received) bool { return t.From == f.From && t.FramesDecoded.Int() > 0 })

@@ -142,10 +142,18 @@ func (f *finding) heedRivals(lesser []*finding, span clock.Span) {
 	for _, o := range lesser {
 		together := o.span.Widen(0, firstMomentMs).Overlaps(f.span) || o.span.Widen(firstMomentMs, 0).Overlaps(f.span)
 		rivals := o.Side == verdict.Relay || f.Side == verdict.Relay && (o.Side == verdict.Viewer || o.cost(span) > f.cost(span) && o.span.Length() > 2*f.span.Length())
-		if rivals && f.Culprit != "" && o.Culprit != f.Culprit && together && 3*o.cost(span) >= 2*f.cost(span) {
+		if rivals && !f.bothHitCrowds(o) && f.Culprit != "" && o.Culprit != f.Culprit && together && 3*o.cost(span) >= 2*f.cost(span) {
 			f.result = result{Blame: verdict.Blame{Side: verdict.Inconclusive}, branch: "two-at-once", rule: ruleTwoAtOnce, suspects: []verdict.Blame{f.Blame, o.Blame}}
 		}
 	}
+}
+
+// bothHitCrowds reports whether two faults were each shared by a multitude. Their witnesses then prove and date both, and neither hides the other.
+func (f *finding) bothHitCrowds(other *finding) bool {
+	shared := func(each *finding) bool {
+		return (each.Side == verdict.Relay || each.Side == verdict.Sender) && each.facts.onRelay().hit >= beyondProvider
+	}
+	return shared(f) && shared(other)
 }
 
 // decide applies the tables, and notes what shows that a blamed sender's relay worked.
@@ -366,6 +374,9 @@ func (f *finding) covers(other *finding) bool {
 		return false
 	case f.facts.Viewer == nil && other.facts.Viewer != nil && other.span.Length() > f.span.Length()+lingersMs && other.cost(clock.Always) > 2*f.cost(clock.Always):
 		// What a person's audience lost for a moment does not settle what they lost themselves for far longer.
+		return false
+	case blackout(other.facts) && !f.facts.Outage && f.Side == verdict.Relay && other.cost(clock.Always) > f.costliestEpisode(clock.Always):
+		// A relay's partial loss does not settle a costlier outage beside it.
 		return false
 	case f.followsFrom(other):
 		// What a downlink's fault brought about does not make it the uplink's.

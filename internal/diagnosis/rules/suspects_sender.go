@@ -20,6 +20,7 @@ var uplinkSuspect = suspect{part: sendersUplink, cleared: allOf(otherRoomsSuffer
 	// A line that stands still loses nothing, so no count of lost packets clears it.
 	{"sender-held-up", ruleNoTrace, localRelay, hidden(alone, anyOf(allOf(heldNotLost, speechLost, everybodyHit, not(restsOnDelays), not(viewerQueued)),
 		allOf(restsOnSendersCount, fromOwnReports, lossUncounted, not(packetsLost), witnessesGotThePackets)))},
+	{"senders-line-was-out", ruleUplinkOrRelay, anyRelay, unless(sendersLineMoved, senderLostHeavily, anyOf(restsOnSenderAlone, blamesSendersRelayThatServed))},
 	{"senders-line-stood-still", ruleMayHaveStalled, anyRelay, unless(sendersLineMoved, anyOf(restsOnSenderAlone, blamesSendersRelayThatServed))},
 	{"sender-may-share-the-fault", ruleEitherEnd, downlink, hidden(troubleWasWidespread, not(viewersOwnWayFailed), sendersLineMayHaveHeldIt)},
 	{"sender-waited-too", ruleSenderTroubled, localRelay, seen(blamesOneStream, senderQueued, speechLost, severalHit, nobodyGotItWhole)},

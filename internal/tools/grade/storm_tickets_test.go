@@ -27,6 +27,20 @@ type stormTicket struct {
 	from, to, askedAt int64
 }
 
+// replayOfSeats has only the first few seats of a mix, and one more.
+func replayOfSeats(m *mix.Mix, first, further int) *replay {
+	r := &replay{Rooms: offline.New(offline.Options{})}
+	for seat := range m.Seats() {
+		if seat >= first && seat != further {
+			continue
+		}
+		for nth, stream := 1, m.Stream(seat, 0); stream != nil; nth, stream = nth+1, m.Stream(seat, nth) {
+			r.streams = append(r.streams, stream)
+		}
+	}
+	return r
+}
+
 // judge judges it on what has been delivered by then, of the person's reports and of so many seats'.
 func (s *stormTicket) judge(t *testing.T, seats int) *verdict.Verdict {
 	t.Helper()
@@ -42,15 +56,7 @@ func (s *stormTicket) judge(t *testing.T, seats int) *verdict.Verdict {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r := &replay{Rooms: offline.New(offline.Options{})}
-	for seat := range s.viewers {
-		if seat >= seats && seat != (number-1)%s.viewers {
-			continue
-		}
-		for nth, stream := 1, m.Stream(seat, 0); stream != nil; nth, stream = nth+1, m.Stream(seat, nth) {
-			r.streams = append(r.streams, stream)
-		}
-	}
+	r := replayOfSeats(m, seats, (number-1)%s.viewers)
 	if err := r.until(start + s.askedAt); err != nil {
 		t.Fatal(err)
 	}
@@ -86,6 +92,10 @@ func TestFirstAnswersInAStorm(t *testing.T) {
 		{"it has stepped, and the viewer's relay fails", small(7, mix.Steps, "u-773", -143_286, 148_659, 148_659), 200, "fra-10000-3", true},
 		{"it has stepped so far ahead that the loss is not read", small(11, mix.Steps, "u-880", 83_617, 101_948, 160_607), 200, "u-1", true},
 		{"a report is a minute long, in which some on every relay have trouble", small(34, mix.Tabs, "u-411", 39_587, 64_575, 140_058), 1100, "lhr-10000-1", false},
+		{"it lacks a second of speech, which is little for so long a time", small(340, mix.Tabs, "u-453", 36_072, 55_717, 91_580), 60, "u-3", true},
+		{"a speaker's uplink and the viewer's relay cost about as much", small(314, "", "u-100", 75_264, 96_435, 143_418), 1100, "u-1", false},
+		{"a viewer's outage lies between two bouts of their relay's loss", small(314, "", "u-1049", 38_600, 53_310, 115_418), 1100, "u-1049", true},
+		{"an uplink loses so much that no frame of a small picture comes whole", small(313, "", "u-562", 84269, 107181, 107181), 40, "u-1", false},
 	} {
 		t.Run(c.situation, func(t *testing.T) {
 			t.Parallel()
@@ -132,5 +142,26 @@ func TestARelaysOutageAmongManyFailedLinesGivesNoSenderAnIncident(t *testing.T) 
 				t.Error(i.Sentence)
 			}
 		}
+	}
+}
+
+// The relay cuts off half of its people, and a speaker is among them.
+func TestARelayThatFailsHalfOfACrowdAndItsSenderIsBlamed(t *testing.T) {
+	t.Parallel()
+	const start = scenario.DefaultStart
+	m, err := mix.New(mix.Config{Seed: 1, Start: start, Length: 150 * time.Second, Seats: 11_000, Keynote: 9000, Relays: 6, Wide: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := replayOfSeats(m, 1800, 3305)
+	if err := r.untilInParallel(start + 120_000); err != nil {
+		t.Fatal(err)
+	}
+	v, err := r.judge(t.Context(), truth.Ticket{Room: m.Room(0).ID, Participant: "u-3306", From: start + 70_000, To: start + 100_000})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if v.Culprit != "sin-1000" {
+		t.Errorf("[%s] %s", v.Branch, v.Sentence)
 	}
 }
