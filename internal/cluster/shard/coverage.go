@@ -47,7 +47,10 @@ func (v *view) CountReports(ends clock.Span) (n int, err error) {
 	if len(v.wanted) > 0 {
 		return 0, err
 	}
-	return n + summary.Count(v.unsealedWindows(ends), ends), err
+	for _, stretch := range v.held.stretches(ends) {
+		n += stretch.CountReports(ends)
+	}
+	return n + summary.Count(v.held.lane.WaitingWindows(ends), ends), err
 }
 
 // countSealed opens only the blocks that the span cuts. The catalog has the number of the others' reports.

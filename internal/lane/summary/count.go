@@ -31,3 +31,12 @@ func secondOf(ms int64) int64 {
 }
 
 func spanOf(second int64) clock.Span { return clock.Span{From: second * 1000, To: second*1000 + 1000} }
+
+// Ends counts reports by their ends, and is far cheaper to keep than a Set. The zero value has none.
+type Ends struct{ arrivals arrivals }
+
+// Add counts a report.
+func (e *Ends) Add(end int64) { e.arrivals.add(end) }
+
+// Count returns how many end in the span.
+func (e *Ends) Count(span clock.Span) int { return e.arrivals.count(span) }
