@@ -56,9 +56,9 @@ func (l *cachingLane) ask(q *Query, sofar *Answer) *Answer {
 
 // rasterFor returns the raster of a probe's page in which all tracks are joined, if there is one.
 func (l *cachingLane) rasterFor(p *Probe) *raster {
-	page, aligned := pageOf(p.Ruler)
+	page, fits := pageOf(p.Ruler)
 	at, known := l.cache.places.Get(placeKey{roster: weak.Make(l.roster), page: page})
-	if !known || !aligned {
+	if !known || !fits {
 		return nil
 	}
 	at.mu.Lock()
@@ -115,15 +115,18 @@ func TestRastersGiveTheAnswersOfScans(t *testing.T) {
 			for range 4 {
 				p := variantOf(episodes[dice.IntN(len(episodes))], dice)
 				got, x := askCached(cache, &p, &live.roster, live.sets)
-				if want := p.scan(&whole.roster, whole.sets); !sameAnswers(want, got) {
-					t.Fatalf("seed %d (-scan +raster):\n%s", seed, cmp.Diff(want, got, equalAnswers))
+				want := plainAnswer(&p, &whole.roster, whole.sets)
+				for way, got := range map[string]*ProbeAnswer{"scan": p.scan(&whole.roster, whole.sets), "raster": got} {
+					if !sameAnswers(want, got) {
+						t.Fatalf("seed %d (-plain +%s):\n%s", seed, way, cmp.Diff(want, got, equalAnswers))
+					}
 				}
 				if x != nil {
-					rastered, edited = rastered+1, edited+min(1, x.edits)
-					if j := newJudge(&p, x.legend); x.tellsApart(j) == 0 {
+					rastered, edited = rastered+1, edited+min(1, x.kept.edits)
+					if j := newJudge(&p, x.legend); !slices.Contains(j.treatsAlike(), false) {
 						joined++
 					}
-					if slices.ContainsFunc(x.kept.kept, func(k *keptPartial) bool { return k.made < k.mended }) {
+					if x.kept.byKey != nil && slices.ContainsFunc(x.kept.byKey.Values(), func(k *keptCount) bool { return k.counted < len(k.entries) }) {
 						patched++
 					}
 				}
@@ -204,7 +207,7 @@ func TestARasterThatFellBehindMissesNothing(t *testing.T) {
 	for i := range late {
 		lane.add(t, 0, &late[i])
 	}
-	for i := range 20_000 {
+	for i := range 140_000 {
 		lane.add(t, 0, &entry{session: fmt.Sprint(i % 2), at: clock.Placement{End: epoch + 600_000 + 500*int64(i)}})
 	}
 	got, after := askCached(cache, &p, &lane.roster, lane.sets)
@@ -238,7 +241,7 @@ func TestProbesMayShareARasterAtOnce(t *testing.T) {
 
 func keptSet() *summary.Set {
 	s := summary.NewSet()
-	s.Keep()
+	s.KeepUntilSealed()
 	return s
 }
 
@@ -359,6 +362,7 @@ func variantOf(p Probe, dice *rand.Rand) Probe {
 		func() { p.Lead = 0 },
 		func() { p.Need = 1 },
 		func() { p.Ruler.Span.To -= 100 },
+		func() { p.Ruler.Span.From += 100 },
 		func() { p.Slack += 3 },
 		func() { p.Streams[0].Idle = p.Core },
 		func() { p.Streams[0].Idle = 0 },
