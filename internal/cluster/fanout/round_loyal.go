@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane/scan"
 )
 
 // A copy that a storm has been asking has the lanes' windows and rasters. Another must first make them, and then keep them up.
 // For a few lanes that is worth it, to get round a node that stalls for a moment. For dozens it takes seconds of CPU, which makes
 // that node the slow one in turn, until every copy does the work of all three.
 //
-// So a huge room's rounds are loyal. They leave a usual copy only if it has failed, is silent or is far behind.
+// So a huge room's rounds on all lanes are loyal. They leave a usual copy only if it has failed, is silent or is far behind.
 
 const (
 	loyalFrom = 32 // lanes
@@ -37,6 +38,12 @@ func (h *health) noteBatch(addr string, took time.Duration) {
 }
 
 func loyal(room *command.Room) bool { return room.Lanes-room.Retired >= loyalFrom }
+
+// cheapAnywhere reports whether a request costs about the same on any copy, and so is hedged in a huge room too.
+// A census reads no windows, and those of a scope's few lanes are kept on every copy.
+func (r *askRequest) cheapAnywhere() bool {
+	return r.Only != nil || !slices.ContainsFunc(r.Questions, func(q *scan.Question) bool { return !q.IsCensus() })
+}
 
 // loyalOrder is order for a huge room. Which copy stands in for another does not depend on who answered first, so all processes agree.
 func (p *quorumRead) loyalOrder(ctx context.Context) map[uint32][]string {
