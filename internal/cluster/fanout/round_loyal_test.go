@@ -8,7 +8,11 @@ import (
 	"example.com/freezeframe/internal/cluster/multiraft"
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/rpc"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/internal/lib/bubble"
+	"example.com/freezeframe/internal/query/ticketparse"
 )
 
 func TestAHugeRoomLeavesItsUsualCopyOnlyIfThatFailsOrIsFarBehind(t *testing.T) {
@@ -62,5 +66,24 @@ func TestAHugeRoomLeavesItsUsualCopyOnlyIfThatFailsOrIsFarBehind(t *testing.T) {
 			}
 			time.Sleep(time.Hour)
 		})
+	}
+}
+
+func TestAHugeRoomHedgesOnlyTheRoundsThatACopyNeedNotPrepareFor(t *testing.T) {
+	minute := &clock.Span{To: 60_000}
+	census, probe := &scan.Question{Late: minute, Coverage: new(scan.CoverageQuestion)}, &scan.Question{Late: minute, Windows: new(window.Query)}
+	for name, c := range map[string]struct {
+		request askRequest
+		hedged  bool
+	}{
+		"a census":             {askRequest{Questions: []*scan.Question{census, census}}, true},
+		"a probe of the panel": {askRequest{Questions: []*scan.Question{probe}, Only: []int{0, 1}}, true},
+		"a probe of everybody": {askRequest{Questions: []*scan.Question{census, probe}}, false},
+		"a search for a name":  {askRequest{Questions: []*scan.Question{{Find: ticketparse.Mention{{Typed: "Anna"}}}}}, false},
+	} {
+		c.request.Room.Lanes = 62
+		if hedged := !(&round{request: c.request}).spread().loyal; hedged != c.hedged {
+			t.Errorf("%s is hedged: %v", name, hedged)
+		}
 	}
 }
