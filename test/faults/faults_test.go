@@ -48,6 +48,7 @@ func TestMutantsFitTheSource(t *testing.T) {
 	patched := maps.Clone(mutants)
 	patched["the hook for slow-apply"] = mutant{patch: rig.ApplyHook}
 	patched["the brief assignments of the drill large-brief"] = mutant{patch: rig.BriefAssignments}
+	patched["the small panel of --panel"] = mutant{patch: rig.SmallPanel}
 	for name, m := range patched {
 		source, err := os.ReadFile(filepath.Join("..", "..", m.patch.File))
 		if n := strings.Count(string(source), m.patch.Old); err != nil || n != 1 {

@@ -56,6 +56,8 @@ type run struct {
 	races bool
 	// grown founds enough nodes for hubs, and adds the load of Workload.AddSeries.
 	grown bool
+	// panel builds the cluster so that its keynotes have one.
+	panel bool
 	// roundTrip, if set, founds three zones so far apart, each with two nodes and an edge.
 	roundTrip time.Duration
 	// memoryCap is in MiB for each process, or 0.
@@ -64,6 +66,9 @@ type run struct {
 }
 
 func (r run) execute(ctx context.Context) (*check.Result, error) {
+	if r.panel {
+		r.patches = append(r.patches, rig.SmallPanel)
+	}
 	binary, err := rig.Build(ctx, r.dir, append(r.patches, rig.ApplyHook)...)
 	if err != nil {
 		return nil, err
@@ -86,7 +91,15 @@ func (r run) executeWith(ctx context.Context, binary string) (*check.Result, err
 	if err := errors.Join(err, events.Close(), ctx.Err()); err != nil {
 		return nil, err
 	}
-	return check.File(path, check.Options{Binary: binary, OldBinary: r.oldBinary, Dir: r.dir, Timed: r.timed})
+	options := check.Options{Binary: binary, OldBinary: r.oldBinary, Dir: r.dir, Timed: r.timed}
+	if r.panel {
+		options.PanelFrom = rig.SmallPanelFrom
+	}
+	result, err := check.File(path, options)
+	if err == nil && r.panel && result.Counts[check.OfPanel] == 0 {
+		err = errors.New("no verdict rested on a panel")
+	}
+	return result, err
 }
 
 func (r run) suffer(ctx context.Context, binary string, events *record.Writer) (err error) {

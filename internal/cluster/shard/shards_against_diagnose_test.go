@@ -128,7 +128,7 @@ func TestShardsAnswerAsDiagnoseDoesOnMutatedRooms(t *testing.T) {
 func (d *drawn) compare(t *testing.T) *comparison {
 	c := &comparison{
 		T: t, drawn: d, rig: newRig(d.shards, d.laneSize, d.begins(), d.lateness, 1<<32),
-		recorded: offline.New(offline.Options{}), finals: map[drawnTicket]string{}, erased: map[string]bool{},
+		recorded: offline.New(offline.Options{PanelFrom: d.panelFrom}), finals: map[drawnTicket]string{}, erased: map[string]bool{},
 		sealEvery: oneOf(d.Rand, 3, 20, 60, 100_000), restartEvery: oneOf(d.Rand, 50, 300, 100_000),
 	}
 	defer c.rig.close()
@@ -226,7 +226,7 @@ func (c *comparison) ask(k drawnTicket) (*verdict.Verdict, error) {
 }
 
 func (c *comparison) diagnose() *query.Service {
-	return query.New(panelled{c.recorded, c.rig}, c.rig.clock)
+	return query.New(c.recorded, c.rig.clock)
 }
 
 func (c *comparison) compareVerdicts(k drawnTicket) {
@@ -305,7 +305,7 @@ func (c *comparison) compareExport(k drawnTicket) {
 	var text bytes.Buffer
 	must(0, export(&text))
 	must(0, r.service().ExportEvidence(ctx, k.room, export, &text))
-	exported := offline.New(offline.Options{})
+	exported := offline.New(offline.Options{PanelFrom: c.panelFrom})
 	must(0, exported.Load(ctx, "export", &text))
 	digest := func(d *query.Service) func() (any, error) {
 		return func() (any, error) {
@@ -316,5 +316,5 @@ func (c *comparison) compareExport(k drawnTicket) {
 			return v.Digest, nil
 		}
 	}
-	c.same(k, digest(r.service()), digest(query.New(panelled{exported, r}, exported.End)))
+	c.same(k, digest(r.service()), digest(exported.Service()))
 }

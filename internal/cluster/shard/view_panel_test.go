@@ -6,20 +6,11 @@ import (
 	"testing"
 
 	"example.com/freezeframe/internal/lane/panel"
-	"example.com/freezeframe/internal/query/offline"
 	"example.com/freezeframe/internal/tools/sim/scenario"
 	"example.com/freezeframe/report"
 )
 
 func (r *rig) PanelFrom() (audience int, ready bool) { return cmp.Or(r.panelFrom, panel.From), true }
-
-// panelled is recorded rooms that have a panel when a rig's do.
-type panelled struct {
-	*offline.Rooms
-	rig *rig
-}
-
-func (p panelled) PanelFrom() (audience int, ready bool) { return p.rig.PanelFrom() }
 
 // Every lane is mixed, as in a room from before the upgrade. Two in three sessions get an id that is picked, so that a small room has panel enough.
 func TestMixedLanesAnswerForThePanelAsDiagnoseDoes(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/diagnosis/relayvote"
+	"example.com/freezeframe/internal/lane/panel"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/storage/recording"
@@ -27,6 +28,8 @@ type Options struct {
 	RawClocks bool
 	// RelaysLag, if set, keeps the relays' watermarks so many ms behind the End, so that recent incidents are judged as in a live cluster.
 	RelaysLag int64
+	// PanelFrom, if set, takes the place of panel.From, as it does in a cluster that is built for a test.
+	PanelFrom int
 }
 
 // defaultLaneSize gives a keynote enough lanes to be built on every core.
@@ -162,6 +165,11 @@ func (s *session) register(as *report.Session, late bool) {
 
 // End is when the latest report ends. It stands for "now" in a recording.
 func (rs *Rooms) End() time.Time { return time.UnixMilli(cmp.Or(rs.anchoredEnd, rs.claimedEnd)) }
+
+// PanelFrom makes the rooms a query.Panels.
+func (rs *Rooms) PanelFrom() (audience int, ready bool) {
+	return cmp.Or(rs.options.PanelFrom, panel.From), true
+}
 
 // Service returns a query service on these rooms, for which now is their End.
 func (rs *Rooms) Service() *query.Service { return query.New(rs, rs.End) }

@@ -22,10 +22,6 @@ import (
 // smallPanelFrom has a room set its panel apart from its 40th session on.
 const smallPanelFrom = 160
 
-type withSmallPanel struct{ *offline.Rooms }
-
-func (withSmallPanel) PanelFrom() (audience int, ready bool) { return smallPanelFrom, true }
-
 // webcast returns the sessions of a call, of which every fourth has an id that is picked.
 func webcast(m call) []report.Session {
 	sessions := m.sessions()
@@ -51,7 +47,7 @@ func (c *cluster) holdWebcast(router *fanout.Router, m call, sessions []report.S
 // checkPanelFinals holds the finals of a viewer of each kind of lane against diagnose on the room's export.
 func (c *cluster) checkPanelFinals(m call) {
 	c.t.Helper()
-	exported := offline.New(offline.Options{})
+	exported := offline.New(offline.Options{PanelFrom: smallPanelFrom})
 	check(c.t, exported.Load(c.ctx, "export", must(c.recording(m.id, m.span().Widen(200_000, 200_000)))))
 	for _, who := range []string{"u-1", "u-3", "u-102", "u-103", "u-199"} {
 		var got *verdict.Verdict
@@ -63,7 +59,7 @@ func (c *cluster) checkPanelFinals(m call) {
 			}
 			return err == nil && got.Status != verdict.Provisional
 		})
-		want := must(query.New(withSmallPanel{exported}, exported.End).Verdict(c.ctx, m.id, who, m.span(), query.Options{AllWitnesses: true}))
+		want := must(exported.Service().Verdict(c.ctx, m.id, who, m.span(), query.Options{AllWitnesses: true}))
 		if got.Panel == 0 || got.Culprit != "u-0" || got.Digest != want.Digest || got.Coverage != want.Coverage || !slices.Equal(got.Witnesses, want.Witnesses) {
 			c.t.Errorf("room %s says\n%+v\nand diagnose\n%+v", m.id, got, want)
 		}

@@ -81,6 +81,8 @@ type Options struct {
 	Binary, Dir string
 	// OldBinary is the oracle for the verdicts of an earlier release, in a run that began with it.
 	OldBinary string
+	// PanelFrom, if set, is the audience above which the Binary was built to use a panel.
+	PanelFrom int
 	// Timed makes Prompt, Seamless, Overload and Archive promises. Otherwise the first two are only figures.
 	// It also expects every incident to have been judged again within record.RejudgedWithin, and a verdict to name its incident within a few tries.
 	Timed bool
@@ -118,6 +120,7 @@ func Events(events []*record.Event, options Options) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	h.panelFrom = options.PanelFrom
 	c := &checker{h, &Result{map[Promise]int{}, map[Promise][]string{}, map[string]int{}, map[string]*Latencies{}}, options}
 	c.calls()
 	c.everyKindIsAnswered()

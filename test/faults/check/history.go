@@ -87,6 +87,8 @@ type room struct {
 type history struct {
 	events                         []*record.Event
 	lateness, retention, keepLocal int64
+	// panelFrom is as in the Options.
+	panelFrom int
 	// rooms has one for each life of an id.
 	rooms  map[string]*room
 	fleets map[string][]*room

@@ -150,7 +150,7 @@ type oracle struct {
 }
 
 func (h *history) oracleAt(r *room, at int64, parsed map[*made]*report.Report) (*oracle, error) {
-	rooms := offline.New(offline.Options{})
+	rooms := offline.New(offline.Options{PanelFrom: h.panelFrom})
 	for _, each := range append(h.others(r), r) {
 		if each != r && each.erasure.acked < at {
 			continue

@@ -10,6 +10,9 @@ import (
 // owedAfter is how old, in ms, an unsent report must be before a verdict has to say that it is owed.
 const owedAfter = 5000
 
+// OfPanel is a key of a Result's Counts.
+const OfPanel = "verdicts that rest on a panel"
+
 // coverage checks that each verdict counts all that was acknowledged before it, nothing twice, and owns up to what is missing.
 func (c *checker) coverage(r *room) {
 	for _, e := range r.tickets {
@@ -43,6 +46,9 @@ func (c *checker) coverage(r *room) {
 		}
 		c.Counts["verdicts "+e.Verdict.Status]++
 		c.Counts["verdicts with side "+e.Verdict.Side]++
+		if e.Verdict.Panel != 0 {
+			c.Counts[OfPanel]++
+		}
 	}
 }
 

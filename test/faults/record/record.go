@@ -208,6 +208,7 @@ type Verdict struct {
 	Watermark    int64  `json:"watermark"`
 	Digest       string `json:"digest"`
 	Late         int    `json:"late,omitzero"`
+	Panel        int    `json:"panel,omitzero"`
 	Start        int64  `json:"start,omitzero"`
 	End          int64  `json:"end,omitzero"`
 	Incident     string `json:"incident,omitzero"`
