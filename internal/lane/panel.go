@@ -1,10 +1,10 @@
 package lane
 
 import (
-	"slices"
 	"sync"
 
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/roster"
 	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/report"
 )
@@ -15,22 +15,25 @@ type panelWindows struct {
 	catchingUp sync.Mutex
 	set        *summary.Set
 	read       cursor
+	// of is the Serial of the panel whose slots the set has.
+	of uint64
 }
 
-// PanelWindows is Windows for the reports of some slots, which are in order. Each call must list the slots that earlier ones did, and any new ones.
-func (s *Stretch) PanelWindows(slots []uint32) *summary.Set {
+// PanelWindows is Windows for the reports of the lane's panel, under their slots in its own roster.
+func (s *Stretch) PanelWindows(panel *roster.Panel) *summary.Set {
 	w := &s.panel
 	w.catchingUp.Lock()
 	defer w.catchingUp.Unlock()
-	if w.set == nil {
-		w.set = summary.NewSet()
+	if w.of != panel.Serial {
+		w.set, w.read, w.of = summary.NewSet(), cursor{}, panel.Serial
+		w.set.Keep()
 	}
 	r := s.reader()
 	defer r.close()
 	for rest := s.arena.unread(&w.read); len(rest) > 0; rest = s.arena.unread(&w.read) {
 		for len(rest) > 0 {
-			slot := rest.slot()
-			if _, picked := slices.BinarySearch(slots, slot); !picked {
+			slot, picked := panel.Own(rest.slot())
+			if !picked {
 				_, rest = rest.content()
 				continue
 			}
@@ -44,18 +47,24 @@ func (s *Stretch) PanelWindows(slots []uint32) *summary.Set {
 	return w.set
 }
 
-// WaitingPanelWindows returns the windows of some slots' waiting reports that end in a span. They are too few to be worth keeping.
-func (l *Lane) WaitingPanelWindows(slots []uint32, ends clock.Span) *summary.Set {
-	set := summary.NewSet()
+// WaitingPanelWindows is WaitingWindows for the panel's reports, which are too few to be worth keeping.
+func (l *Lane) WaitingPanelWindows(panel *roster.Panel, ends clock.Span) (sets []*summary.Set) {
+	if l.waiting == 0 {
+		return nil
+	}
 	var row report.Row
-	for _, slot := range slots {
+	for own, slot := range panel.Slots {
 		l.Waiting(slot, func(saved *Saved) {
-			if ends.Contains(saved.At.End) {
-				saved.addTo(set, slot, &row)
+			if !ends.Contains(saved.At.End) {
+				return
 			}
+			if sets == nil {
+				sets = append(sets, summary.NewSet())
+			}
+			saved.addTo(sets[0], uint32(own), &row)
 		})
 	}
-	return set
+	return sets
 }
 
 func (s *Saved) addTo(set *summary.Set, slot uint32, row *report.Row) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/roster"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/internal/lane/window"
@@ -72,16 +73,21 @@ func (v *view) Place() (room string, shard uint32) { return v.held.head.Name.Roo
 
 // Outline leaves it to Windows to say why the blocks cannot be listed, if they cannot.
 func (v *view) Outline(ends clock.Span) (stored []uint64, unsealed []*summary.Set, known bool) {
+	stored, known = v.storedSerials(ends)
+	return stored, v.unsealedWindows(ends), known
+}
+
+func (v *view) storedSerials(ends clock.Span) (stored []uint64, known bool) {
 	blocks, err := v.held.blocks(v.shard.store, ends)
 	if err != nil {
-		return nil, nil, false
+		return nil, false
 	}
 	const unsealedSets = 2
 	stored = make([]uint64, len(blocks), len(blocks)+unsealedSets)
 	for i, b := range blocks {
 		stored[i] = summary.SerialOf(b.Index)
 	}
-	return stored, v.unsealedWindows(ends), true
+	return stored, true
 }
 
 var _ window.Caching = (*view)(nil)
@@ -152,11 +158,19 @@ func (v *view) loadWindows(b history.Block, set *summary.Set, need *summary.Need
 	return set, v.charge(set, &charged)
 }
 
-// sumUp works out the windows of a block's reports: those of some slots, or all if that is nil.
-func (v *view) sumUp(b history.Block, slots []uint32, charged *int) (*summary.Set, error) {
+// sumUp works out the windows of a block's reports: those of a panel, or all if that is nil.
+func (v *view) sumUp(b history.Block, picked *roster.Panel, charged *int) (*summary.Set, error) {
 	set, tracks := summary.NewSet(), 0
+	var slots []uint32
+	if picked != nil {
+		slots = picked.Slots
+	}
 	return set, v.shard.store.Read(b, slots, func(e *history.Entry) error {
-		set.Add(e.Slot, e.At, e.Layout, e.Row)
+		slot := e.Slot
+		if picked != nil {
+			slot, _ = picked.Own(slot)
+		}
+		set.Add(slot, e.At, e.Layout, e.Row)
 		if tracks += reportTracks + len(e.Layout.Shape.Received); tracks < chargeEvery {
 			return nil
 		}

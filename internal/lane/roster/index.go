@@ -19,7 +19,7 @@ type index struct {
 	byID              []uint32
 	first             first
 	stage             stage
-	picked            picked
+	panel             *Panel
 	names             *name.Index
 }
 

@@ -180,10 +180,10 @@ func (l *lane) PanelWindows(clock.Span) ([]*summary.Set, error) {
 func (l *lane) sumUpPanel() *summary.Set {
 	set := summary.NewSet()
 	var row report.Row
-	for _, slot := range l.roster.Panel() {
+	for own, slot := range l.roster.Panel().Slots {
 		for i := range l.sessions[slot].reports {
 			e := &l.sessions[slot].reports[i]
-			set.Add(slot, clock.Placement{End: e.end, Err: e.err}, l.rooms.rows.decode(e, &row), &row)
+			set.Add(uint32(own), clock.Placement{End: e.end, Err: e.err}, l.rooms.rows.decode(e, &row), &row)
 		}
 	}
 	return set
