@@ -2,6 +2,7 @@ package grade
 
 import (
 	"cmp"
+	"context"
 	"flag"
 	"fmt"
 	"maps"
@@ -9,11 +10,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/query/offline"
 	"example.com/freezeframe/internal/tools/sim/mix"
@@ -31,10 +34,32 @@ var (
 // withPanelFrom is rooms that have a panel from another audience on.
 type withPanelFrom struct {
 	*offline.Rooms
-	audience int
+	audience       int
+	readOtherRooms atomic.Bool
 }
 
-func (w withPanelFrom) PanelFrom() (audience int, ready bool) { return w.audience, true }
+func (w *withPanelFrom) PanelFrom() (audience int, ready bool) { return w.audience, true }
+
+func (w *withPanelFrom) Votes(ctx context.Context, q *query.VotesQuestion) (*query.Votes, error) {
+	w.readOtherRooms.Store(true)
+	return w.Rooms.Votes(ctx, q)
+}
+
+// Open leaves no verdict final, which spares each ticket the count of everybody.
+func (w *withPanelFrom) Open(ctx context.Context, id string) (query.Room, error) {
+	room, err := w.Rooms.Open(ctx, id)
+	return stillOpen{room}, err
+}
+
+type stillOpen struct{ query.Room }
+
+func (r stillOpen) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error) {
+	a, err := r.Room.Ask(ctx, q)
+	if err == nil {
+		a.Watermark = 1
+	}
+	return a, err
+}
 
 // panelTally counts how the verdicts that may use a panel compare with those on everybody.
 type panelTally struct {
@@ -50,11 +75,15 @@ func (p *panelTally) compare(r *replay, when string, ticket truth.Ticket, truthO
 	var both [2]*verdict.Verdict
 	for i, audience := range [...]int{math.MaxInt, 1000} {
 		span := clock.Span{From: ticket.From, To: ticket.To}
-		v, err := query.New(withPanelFrom{r.Rooms, audience}, r.End).Verdict(p.t.Context(), ticket.Room, ticket.Participant, span, query.Options{})
+		rooms := &withPanelFrom{Rooms: r.Rooms, audience: audience}
+		v, err := query.New(rooms, r.End).Verdict(p.t.Context(), ticket.Room, ticket.Participant, span, query.Options{})
 		if err != nil {
 			return err
 		}
 		both[i] = v
+		if rooms.readOtherRooms.Load() {
+			p.count(when + ", besides: other rooms were read by " + [...]string{"everybody's", "the panel's"}[i])
+		}
 	}
 	everybody, panel := both[0], both[1]
 	outcome := "the same"
@@ -74,10 +103,14 @@ func (p *panelTally) compare(r *replay, when string, ticket truth.Ticket, truthO
 	case panel.Rule != everybody.Rule:
 		outcome = fmt.Sprintf("the same blame, by %s in place of %s", panel.Rule, everybody.Rule)
 	}
+	p.count(when + ": " + outcome)
+	return nil
+}
+
+func (p *panelTally) count(outcome string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.counts[when+": "+outcome]++
-	return nil
+	p.counts[outcome]++
 }
 
 func worth(answer *truth.Truth, graded bool, v *verdict.Verdict) string {
