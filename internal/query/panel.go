@@ -13,9 +13,9 @@ import (
 	"example.com/freezeframe/internal/lane/window"
 )
 
-// In a large room a verdict compares only the panel, so that its cost does not grow with the room. The rules are not told.
-// They see a room that has nobody else, and weigh its witnesses as they would there. Scaling the counts up would
-// have them take one witness for a crowd.
+// In a large room a verdict compares only the panel, so that its cost does not grow with the room. The rules see a room that has
+// nobody else, and weigh its witnesses as they would there, but that a few who are hit together need not share a link.
+// Scaling the counts up would have them take one witness for a crowd.
 //
 // Whether the panel is used follows from the reports that the verdict reads, like the finding itself:
 //
@@ -53,6 +53,8 @@ const (
 	// The digest will be another once they do not, so the verdict cannot be final.
 	panelPutOff
 )
+
+func (h *hearing) ofPanel() bool { return h.panel == panelCompared }
 
 // onPanelIfLarge has the rules judge, on the panel if they may. The hearing's later questions go to the same witnesses.
 func (d *Service) onPanelIfLarge(ctx context.Context, h *hearing, judge func() (*verdict.Verdict, error)) (*verdict.Verdict, error) {

@@ -135,3 +135,19 @@ func TestWhenEverybodyIsCompared(t *testing.T) {
 		}
 	}
 }
+
+func TestAFewOfThePanelWhoAreHitByChanceShareNoLink(t *testing.T) {
+	t.Parallel()
+	m := meeting{people: 960, senders: 1, seconds: 30, noCameras: true, downlink: map[int]runs{7: {{12, 18}}}}
+	for i := 1; len(m.downlink) < 3; i += 2 {
+		if panel.Has(fmt.Sprint("s-", i), report.Viewer) {
+			m.downlink[i] = m.downlink[7]
+		}
+	}
+	rooms := &panelRooms{Rooms: m.rooms(), from: 100}
+	got := orPanic(query.New(rooms, rooms.End).Verdict(t.Context(), "1", person(7), m.span(), query.Options{}))
+	everybody := orPanic(rooms.Service().Verdict(t.Context(), "1", person(7), m.span(), query.Options{}))
+	if got.Panel == 0 || got.Affected != 3 || got.Rule != everybody.Rule {
+		t.Errorf("the panel says %q, and everybody %q", got.Sentence, everybody.Sentence)
+	}
+}

@@ -81,7 +81,9 @@ func missingPeersCouldConvict(f *facts) bool {
 func neighboursHit(f *facts) bool {
 	peers, elsewhere := f.peers(), f.elsewhere()
 	background := privatePercent + 2*stat.Percent(elsewhere.hit, elsewhere.hit+elsewhere.spared)
-	return f.turnout(f.Link.Relay).Affected > 0 && peers.atLeast(background)
+	// A panel has hardly anybody of one office, and three of its few dozen on a relay are often in trouble by chance.
+	byChance := f.further.ofPanel != nil && f.further.ofPanel() && peers.hit < crowd
+	return f.turnout(f.Link.Relay).Affected > 0 && peers.atLeast(background) && !byChance
 }
 
 // onlyViewerLostOneSender: a bad downlink spares no stream, though a thin one can starve the fattest alone, and a blip may miss one by luck.

@@ -23,6 +23,8 @@ type furtherEvidence struct {
 	peers      map[subject][]episode.PeerLink
 	viewers    map[subject]map[string]episode.Viewers
 	attendance map[*episode.Group]map[episode.Audience]episode.Attendance
+	// ofPanel is the Panel of the Options.
+	ofPanel func() bool
 
 	wantedRooms, wantedControls, wantedPeers, wantedViewers, wantedAttendance []subject
 }
