@@ -81,8 +81,10 @@ func (h *Group) partsOf(s *Episode) []*Episode {
 		outside.weigh()
 	case outside.Span.Widen(switchMs, switchMs).Overlaps(inside.Span):
 		// With no lull between them, it began or ended at some time in the shared fault: halfway, on average.
+		// It would have cost no more for each second there than it did by itself.
+		ownPercent := stat.Percent(outside.Cost(clock.Always), outside.Span.Length()*int64(len(outside.streams)))
 		for _, l := range inside.Losses {
-			outside.Losses = append(outside.Losses, Loss{Stream: l.Stream, Span: l.Span, LostMs: l.LostMs / 2})
+			outside.Losses = append(outside.Losses, Loss{Stream: l.Stream, Span: l.Span, LostMs: min(l.LostMs, l.Span.Length()*ownPercent/100) / 2})
 		}
 	}
 	outside.core, outside.spansAnother = private, outside.Span.Overlaps(inside.Span.Widen(-switchMs, -switchMs))

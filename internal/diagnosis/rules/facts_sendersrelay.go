@@ -70,6 +70,8 @@ func (f *facts) signOfWork() sign {
 	switch {
 	case sendersRelayServedOthers(f), sendersRelayNamed(f) && (sendersRelayLetOthersOut(f) || senderAtSameRelay(f) && gotOthersAsWitnessesDid(f)):
 		return otherStreams
+	case f.found.branch == branchUplinkFirst:
+		return otherStreams
 	case senderUnplaced(f):
 		return noSign
 	case !sendersRelayNamed(f):

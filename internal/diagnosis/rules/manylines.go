@@ -54,7 +54,7 @@ func bothLinesWorked(f *facts) bool {
 // two others. What is lost before a relay is lost to all its viewers alike, so no one relay's fault does that, and two seldom fail together.
 func (f *facts) roomAcquits(relay string) bool {
 	s := f.relationTo(f.From).outcomes
-	if s == nil || relay == "" || !f.Speech || momentary(f) || !senderClean(f) {
+	if s == nil || relay == "" || !f.Speech || momentary(f) || !senderClean(f) || viewersClockStrays(f) {
 		return false
 	}
 	var here bool

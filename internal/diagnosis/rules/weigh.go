@@ -147,6 +147,10 @@ func (f *facts) weighRivals() result {
 		if s == &nearRelaySuspect && accused == uplink && failureSparedTheWayIn(f) {
 			continue
 		}
+		// Nor do the marks that it left in this room, once it is seen to have begun later and ended apart.
+		if s == &sendersRelaySuspect && f.found.branch == branchUplinkFirst {
+			continue
+		}
 		if doubt.branch == "" {
 			doubt.branch, doubt.rule = m.name, m.rule
 		}

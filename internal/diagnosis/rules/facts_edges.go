@@ -1,0 +1,102 @@
+package rules
+
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/diagnosis/stat"
+	"example.com/freezeframe/internal/diagnosis/symptom"
+	"example.com/freezeframe/internal/lane/account"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/report"
+)
+
+// A relay that fails its own viewers while its sender loses packets has most likely failed both ways. But one fault begins and ends for all
+// streams at once. The witnesses' counts allow seconds for clocks and for slow starts, and so cannot show that two did not.
+// A viewer on that relay has all the streams in each report, so a sample of them shows it to the second.
+
+// sendersFaultCameFirst: most of that sample lost this sender while they still got the others well, and lost those only later.
+func sendersFaultCameFirst(f *facts) bool {
+	if !senderOnOtherRelay(f) || !senderLostPackets(f) || !sendersRelaysViewersAloneLostAnother(f) {
+		return false
+	}
+	var first votes
+	for _, p := range f.peerLinks(f.sender.Relay) {
+		reports := f.fromTheStart(p.Reports())
+		switch othersLostAt := slices.IndexFunc(reports, f.lostTheOthers); {
+		case othersLostAt < 0:
+		case slices.ContainsFunc(reports[:othersLostAt], f.lostOnlyTheSender):
+			first.hit++
+		default:
+			first.spared++
+		}
+	}
+	return first.hit >= episode.Several && first.most()
+}
+
+// sendersFaultEndedApart: the sender, who is on that relay too, got the others again well before or after this episode's end.
+// Otherwise the relay may have taken over from the uplink, and have cost more.
+func sendersFaultEndedApart(f *facts) bool {
+	var relays clock.Span
+	for _, r := range f.fromTheStart(f.reportsOf(f.From)) {
+		goesOn := relays.Empty() && r.At.End < f.CoreSpan().To+lingersMs || r.At.End <= relays.To+lingersMs
+		if goesOn && f.lostTheOthers(r) {
+			relays = relays.Cover(r.Interval())
+		}
+	}
+	if relays.Empty() {
+		return senderReceivedWell(f)
+	}
+	// Both ends are rounded up to whole reports.
+	return !unfinished(f) && !senderVague(f) && stat.Distance(relays.To, f.CoreSpan().To) > sameStartMs+f.ErrMs
+}
+
+// sendersRelaysViewersAloneLostAnother: several of them, and most, lost a sender whom those on other relays kept.
+func sendersRelaysViewersAloneLostAnother(f *facts) bool {
+	return f.anyOther(func(from string) bool {
+		here := f.count(from, on(f.sender.Relay))
+		return here.hit >= episode.Several && here.most() && f.countWithOwn(from, beside(f.sender.Relay)).cleared()
+	})
+}
+
+// fromTheStart leaves out those of a session's reports that end before the episode, and those that are too long to date it.
+func (f *facts) fromTheStart(reports []account.Placed) []account.Placed {
+	return slices.DeleteFunc(slices.Clone(reports), func(r account.Placed) bool {
+		return r.At.End+int64(r.At.Err)+f.ErrMs <= f.CoreSpan().From || r.Interval().Length() > sameStartMs
+	})
+}
+
+func (f *facts) lostTheOthers(r account.Placed) bool {
+	others := signsIn(&r, func(from string) bool { return from != f.From })
+	return others.hit > 0 && others.atLeast(episode.MostPercent)
+}
+
+func (f *facts) lostOnlyTheSender(r account.Placed) bool {
+	own, others := signsIn(&r, func(from string) bool { return from == f.From }), signsIn(&r, func(from string) bool { return from != f.From })
+	return own.hit > 0 && others.hit == 0 && others.spared > 0
+}
+
+// signsIn counts a report's tracks of some senders that lost many packets or all, against those that lost next to none.
+// A picture that only waits for its key frame is neither.
+func signsIn(r *account.Placed, counts func(from string) bool) (tracks votes) {
+	for i := range r.Received {
+		t := &r.Received[i]
+		if !counts(t.From) || t.EverPaused() || t.Kind == report.Screen {
+			continue
+		}
+		sample := symptom.Of(t, r.Interval().Length())
+		switch sign, _ := sample.Read(); {
+		case sample.Loss() == symptom.Lossy, t.Kind == report.Audio && sign == symptom.Hurt, t.Kind == report.Video && sample.Dark():
+			tracks.hit++
+		case sign == symptom.Fine:
+			tracks.spared++
+		}
+	}
+	return tracks
+}
+
+var ruleUplinkThenRelay = rule{
+	name:     ruleOtherMarks.name,
+	sentence: "Inconclusive: either {suspects}, because {sender}'s uplink failed first, and their relay, which failed soon after, may have cost {audience} more.",
+	missing:  "the relay's own record of what it got from the sender",
+}
