@@ -96,6 +96,20 @@ A large room's timeline with a fault takes a ticket's three or four rounds in a 
 
 A million viewers were not measured. A lane's work does not depend on the others', so I expect four times the figure for 250,000.
 
+### A timeline's jurors on the panel
+
+A storm's consoles load timelines. In a profile of `BenchmarkStormPages` on 8,000 viewers, such a timeline heard about ten tickets, and nine tenths of their CPU went to probes of everybody. One ticket for each fault is the least that a jury can hear, and it heard 10 for 7 faults, so hearing fewer would gain little.
+
+| option | |
+| --- | --- |
+| Keep jurors' answers from one timeline for the next | Not built. Held reports change a time for 90 s, and a timeline must have all that was acknowledged |
+| Hear the jurors on [the panel](panel.md), for a timeline alone | Four to five times cheaper. But the list then had other jurors, and on one of two seeds it lacked a bout and dated a fault 6 s apart |
+| **Take every page's jurors from the panel, and let only a timeline's compare it** | Chosen. On that seed the two then had the same nine episodes, with one start 1 s apart |
+
+On 70,000 viewers for three minutes, in memory, a whole timeline took 0.2 s and 1.3 s of CPU on two seeds. The list, whose jury compares everybody as the timeline's did, took 1.2 s and 6.5 s. Each figure is from one warm run. The first timeline took several seconds more, as lanes in memory must work out the panel's windows. It was not measured on a cluster.
+
+A lead of under 320 people, a room with a sender who was registered as a viewer, and any room of up to 65,536 gain nothing. Nor do lists and summaries, whose counts are everybody's.
+
 ## Missing reports on a row
 
 A report that has not come names no relay, so a timeline had only the room's count, and drew a silent relay as healthy. A lane could look up each owing session's last relay, but a keynote's timeline reads no intervals, and all of its sessions owe their last seconds. So the asker puts the room's count to the rows whose audience fell as it rose, and shares the rest among all. That takes no round. Like `expected`, it depends on when one asks, which the fault harness took for 206 wrong timelines until it left the field out.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"example.com/freezeframe/internal/diagnosis/rules"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/panel"
@@ -27,8 +28,6 @@ import (
 
 // leastOnRelay of the panel must be compared on the relay of an episode. The rules take as many to settle that a relay worked.
 const leastOnRelay = 10
-
-var errThinPanel = errors.New("the panel has too few witnesses")
 
 // Panels is a Rooms that has a say in the use of panels. Any other has one from panel.From on.
 type Panels interface {
@@ -72,7 +71,7 @@ func (d *Service) onPanelIfLarge(ctx context.Context, h *hearing, judge func() (
 	})
 	narrowed.room, h.subject = room, &narrowed
 	v, err := judge()
-	if errors.Is(err, errThinPanel) {
+	if errors.Is(err, rules.ErrThinPanel) {
 		h.subject, h.panel = everybody.subject, noPanel
 		return judge()
 	}
@@ -160,7 +159,7 @@ func (p *panelRoom) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, er
 		got := &answer.Windows.Probes[i]
 		*got = *got.Spelled()
 		if p.judging && tooFew(&q.Windows.Probes[i], got) {
-			return nil, errThinPanel
+			return nil, rules.ErrThinPanel
 		}
 	}
 	return answer, nil

@@ -39,14 +39,19 @@ func (d *Service) tellOfPanel(ctx context.Context, h *hearing, v *verdict.Verdic
 		return
 	}
 	v.Panel = panel.OneIn
-	clause := fmt.Sprintf("in a panel of one viewer in %d", panel.OneIn)
+	var counted string
 	if v.Side == verdict.Sender || v.Side == verdict.Relay {
 		v.Everybody = d.everybody(ctx, h, v)
 		if all := v.Everybody; all.Status != verdict.Provisional {
-			clause += message.NewPrinter(language.English).Sprintf("; %d of %d were hit in the whole room", all.Affected, all.Compared)
+			counted = message.NewPrinter(language.English).Sprintf("; %d of %d were hit in the whole room", all.Affected, all.Compared)
 		}
 	}
-	v.Sentence = fmt.Sprintf("%s (%s).", strings.TrimSuffix(v.Sentence, "."), clause)
+	v.Sentence = withPanelClause(v.Sentence, counted)
+}
+
+// withPanelClause says in a sentence that its counts are the panel's, and then some more.
+func withPanelClause(sentence, more string) string {
+	return fmt.Sprintf("%s (in a panel of one viewer in %d%s).", strings.TrimSuffix(sentence, "."), panel.OneIn, more)
 }
 
 func (d *Service) everybody(ctx context.Context, h *hearing, v *verdict.Verdict) *verdict.Everybody {

@@ -26,6 +26,7 @@ const searchMargin = 10_000
 func (s *sight) faults() (_ rules.Faults, alone bool, _ error) {
 	stretches, leads := s.leads()
 	heard, expired, audience := make([][]rules.Testimony, len(stretches)), make([]bool, len(stretches)), s.MostViewers()
+	panel := s.jurorsPanel(audience)
 	var mu sync.Mutex
 	var consulted []*others
 	var searches errgroup.Group
@@ -41,7 +42,7 @@ func (s *sight) faults() (_ rules.Faults, alone bool, _ error) {
 					return err
 				}
 			}
-			inquiry := rules.Inquiry{Room: heeding(s.ctx, room), Span: stretch, Audience: audience, Thorough: s.needs&withEverybodysFault != 0}
+			inquiry := rules.Inquiry{Room: heeding(s.ctx, room), Span: stretch, Audience: audience, Thorough: s.needs&withEverybodysFault != 0, Panel: panel}
 			inquiry.OthersAround = func(span clock.Span) relayvote.Others {
 				o := s.others(span.Widen(readsBefore, readsAfter).Intersect(rules.Reads(stretch).Widen(readsBefore, 0)))
 				mu.Lock()

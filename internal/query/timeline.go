@@ -36,6 +36,8 @@ type visit struct {
 	ask  rounds
 	// others returns the other rooms on the relays, so that a shared episode gets the blame that its tickets do.
 	others func(clock.Span) *others
+	// panelFrom is the service's.
+	panelFrom func() (audience int, ready bool)
 }
 
 // gridOf fills in a view's defaults.
@@ -72,7 +74,7 @@ func (d *Service) visitGrid(ctx context.Context, room string, grid timeline.Grid
 	if err != nil {
 		return nil, err
 	}
-	v := &visit{ctx: ctx, id: room, grid: grid}
+	v := &visit{ctx: ctx, id: room, grid: grid, panelFrom: d.panelFrom}
 	v.others = func(reads clock.Span) *others {
 		return &others{ctx: ctx, relays: d.relays, cohorts: d.cohorts, room: room, reads: reads, read: map[relayvote.Want][]relayvote.Tally{}}
 	}
@@ -135,7 +137,7 @@ func (d *Service) roomTimeline(ctx context.Context, key timelineKey) (t timeline
 	if err != nil {
 		return t, err
 	}
-	s, err := v.look(withCensus | withSearch)
+	s, err := v.look(withCensus | withSearch | withPanelsCounts)
 	if err != nil {
 		return t, err
 	}
@@ -152,6 +154,11 @@ func (d *Service) roomTimeline(ctx context.Context, key timelineKey) (t timeline
 		var found rules.Faults
 		found, t.OtherRoomsMissing, err = s.faults()
 		t.Episodes = found.Episodes()
+		for i := range t.Episodes {
+			if e := &t.Episodes[i]; e.Panel > 0 {
+				e.Sentence = withPanelClause(e.Sentence, "")
+			}
+		}
 	}
 	err = cmp.Or(media.Wait(), err)
 	return t, err
@@ -177,9 +184,10 @@ type sight struct {
 	// flooded says that the crowd leaves out a session, whose reports are too dear to read.
 	flooded bool
 	// room is for a search for shared episodes.
-	room   foreseen
-	ctx    context.Context //nolint:containedctx // it is its visit's
-	others func(clock.Span) *others
+	room      foreseen
+	ctx       context.Context //nolint:containedctx // it is its visit's
+	others    func(clock.Span) *others
+	panelFrom func() (audience int, ready bool)
 }
 
 // needs is what a sight must serve besides its crowd.
@@ -190,6 +198,8 @@ const (
 	withSearch
 	// withEverybodysFault has a search for faults hear more tickets, for a page that gives each person's losses to them.
 	withEverybodysFault
+	// withPanelsCounts lets a very large room's episodes have the counts of its panel, as its verdicts do.
+	withPanelsCounts
 	// withoutHeadcount leaves even a small room to the windows, as an incident does.
 	withoutHeadcount
 )
@@ -209,6 +219,7 @@ func (v *visit) look(need needs) (*sight, error) {
 	series := crowd.Cells.Series()
 	s := &sight{Crowd: timeline.NewCrowd(v.grid, &q.Cells, series), cells: q.Cells, series: series, span: v.grid.Span, extent: answer.Extent, watermark: answer.Watermark, room: foreseen{rounds: v.ask.projected("")}, others: v.others}
 	s.ctx, s.needs, s.flooded, s.lanes = v.ctx, need, answer.Flooded, answer.Lanes-answer.Resting
+	s.panelFrom = v.panelFrom
 	if answer.Census != nil {
 		s.census = *answer.Census
 	}

@@ -21,6 +21,8 @@ type Lead struct {
 	People []string
 	// Counted says that the windows' counts show it, so that the people have yet to be found.
 	Counted bool
+	// OfPanel says that the people were found among a very large room's panel.
+	OfPanel bool
 	// Open says that the counts never show the streams coming back.
 	Open bool
 	// Rest says that it is what the faults which were found leave of another lead, so that a ticket must keep to its time.

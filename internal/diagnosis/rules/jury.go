@@ -46,6 +46,8 @@ type Inquiry struct {
 	Audience int
 	// Thorough is for a page that says of each person which fault hit them, and that may take seconds.
 	Thorough bool
+	// Panel, if set, gives the jurors of the counted leads that are large enough for it.
+	Panel *Panel
 }
 
 // HearCounted returns what the tickets say of the leads that the windows' counts give, and of any more that name no people.
@@ -55,7 +57,12 @@ func (in Inquiry) HearCounted(more ...*Lead) ([]Testimony, error) {
 	if err != nil {
 		return nil, err
 	}
-	return in.hear(append(leads, more...), max(audience, in.Audience), search.Call)
+	return in.hear(append(leads, more...), max(audience, in.Audience), func(leads []*Lead) error {
+		if err := in.callPanel(leads); err != nil {
+			return err
+		}
+		return search.Call(slices.DeleteFunc(leads, func(l *Lead) bool { return len(l.People) > 0 }))
+	})
 }
 
 // Hear returns what the tickets say of some leads that name their people.

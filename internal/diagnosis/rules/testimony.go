@@ -30,8 +30,8 @@ type Testimony struct {
 	juror
 }
 
-// testimonyOf returns what a person's tickets on the time of a lead say of each fault then.
-func (j *jury) testimonyOf(who juror) (said []Testimony, err error) {
+// examine returns what a person's tickets on the time of a lead say of each fault then.
+func (j *jury) examine(who juror) (said []Testimony, err error) {
 	defer func() {
 		if apierr.Is(err, apierr.TooLarge) {
 			said, err = nil, nil // one person's reports must not cost the room its episodes

@@ -22,6 +22,7 @@ import (
 
 var (
 	keynoteViewers = flag.Int("viewers", 60_000, "the size of BenchmarkKeynote's room")
+	keynoteSeed    = flag.Uint64("keynote-seed", 1, "the seed of its people and faults")
 	keynoteLength  = flag.Duration("length", 5*time.Minute, "how long it is open")
 )
 
@@ -29,7 +30,12 @@ const keynoteStart = 1_799_093_520_000
 
 func keynote(b *testing.B) (*Rooms, *mix.Room) {
 	b.Helper()
-	m, err := mix.New(mix.Config{Seed: 1, Start: keynoteStart, Length: *keynoteLength, Seats: *keynoteViewers, Keynote: *keynoteViewers})
+	return roomOf(b, mix.Config{Seed: *keynoteSeed, Start: keynoteStart, Length: *keynoteLength, Seats: *keynoteViewers, Keynote: *keynoteViewers})
+}
+
+func roomOf(b *testing.B, config mix.Config) (*Rooms, *mix.Room) {
+	b.Helper()
+	m, err := mix.New(config)
 	if err != nil {
 		b.Fatal(err)
 	}

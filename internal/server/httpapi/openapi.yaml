@@ -1273,7 +1273,11 @@ components:
     SharedEpisode:
       allOf:
         - $ref: "#/components/schemas/Finding"
-        - {type: object, properties: {rule: {type: string}, senders: {type: array, items: {type: string}}}}
+        - type: object
+          properties:
+            rule: {type: string}
+            senders: {type: array, items: {type: string}}
+            panel: {type: integer, description: "Set on a timeline if only one viewer in so many was compared, as in a verdict. `affected` and `compared` are then the panel's."}
     Cost:
       type: object
       required: [affected_sessions, lost_ms]
