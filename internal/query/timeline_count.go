@@ -12,7 +12,6 @@ import (
 	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
-	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/report"
 )
@@ -36,7 +35,7 @@ func (v *visit) refine(s *sight, m timeline.Media, byRelay bool) (timeline.Media
 		}
 		m = s.WithSeconds(s.senders, seconds, answer).Media(s.senders, byRelay)
 	}
-	if q := s.UnlistedQuestion(&s.census); q != nil && !s.flooded && len(m.Tracks)+m.MoreTracks <= window.MaxWitnessTracks {
+	if q := s.UnlistedQuestion(&s.census); q != nil && !s.flooded && !s.InventsTracks() {
 		// A lost sender's own reports tell a crash from leaving.
 		lost := slices.Concat(s.Removal.Senders, s.lostDuring(q.Span.Widen(searchMargin, 0), s.Senders()))
 		toll, err := v.askToll(s, q, slices.Compact(slices.Sorted(slices.Values(lost))))

@@ -16,7 +16,10 @@ const mostRejoinedMs = 36_000_000
 // followCrashes tells an estimate what neither its counts nor any one session's reports show of a sender whose app has died.
 // It takes no round for a room that is being watched, and whose lost senders have each kept their session.
 func (v *visit) followCrashes(s *sight) (err error) {
-	if q := s.RemovalQuery(&s.census); q != nil {
+	if s.flooded || s.InventsTracks() {
+		return nil
+	}
+	if q := s.RemovalQuery(&s.census); q != nil && s.extent.From < s.span.From {
 		answer, err := v.ask.Ask(q)
 		if err != nil {
 			return err

@@ -16,10 +16,13 @@ const (
 	mostTrackSeconds = 600_000
 )
 
+// InventsTracks reports whether somebody makes up ids, so that the room has more tracks than any real one.
+func (c *Crowd) InventsTracks() bool { return len(c.streams)+len(c.more) > window.MaxWitnessTracks }
+
 // Countable reports whether the room is small enough for a Headcount.
 func (c *Crowd) Countable() bool {
-	if len(c.streams)+len(c.more) > window.MaxWitnessTracks {
-		return false // somebody invents ids
+	if c.InventsTracks() {
+		return false
 	}
 	watchedMs, allMs := make([]int64, c.grid.Steps()), int64(0)
 	for _, series := range slices.Concat(slices.Concat(c.streams, c.more)...) {
