@@ -45,7 +45,7 @@ func (d *Service) identify(ctx context.Context, q *inquiry, r *ticketparse.Split
 
 // readingsByName finds the person whom the ticket's text names, and returns their readings.
 func (d *Service) readingsByName(ctx context.Context, q *inquiry, r *ticketparse.Split, room Room) (*ticketparse.Readings, error) {
-	readings, err := chooseByName(ctx, room, r, q.times)
+	readings, err := d.chooseByName(ctx, q, r, room)
 	if err != nil {
 		return nil, err
 	}
@@ -107,10 +107,17 @@ func (d *Service) lookUp(ctx context.Context, s *subject) (answer *scan.Answer, 
 }
 
 // chooseByName returns the readings of the ticket's complainant, by the sessions that bear their name.
-func chooseByName(ctx context.Context, room Room, r *ticketparse.Split, times *ticketparse.Times) (*ticketparse.Readings, error) {
+func (d *Service) chooseByName(ctx context.Context, q *inquiry, r *ticketparse.Split, room Room) (*ticketparse.Readings, error) {
+	times, crowd := q.times, crowdSearch{Service: d, inquiry: q, split: r}
+	if err := crowd.ifLikely(ctx); err != nil {
+		return nil, err
+	}
 	var mentioned []ticketparse.Person
 	for spelling := r; spelling != nil; spelling = r.Respelled() {
 		answer, err := findSessions(ctx, room, spelling, times)
+		if err == nil && spelling == r {
+			err = crowd.ifAmong(ctx, answer.Found)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -46,16 +46,19 @@ type Service struct {
 	listings  *lru.Cache[string, listingGuess]
 	timelines sharing[timelineKey, timeline.Timeline]
 	counts    countMemo
+	// crowded has the rooms in which the last search for a crowd of namesakes has found one.
+	crowded *lru.Cache[string, struct{}]
 }
 
 // New returns a query service. Now is what "yesterday" and "5 minutes ago" count from.
 func New(rooms Rooms, now func() time.Time) *Service {
 	stages, _ := lru.New[string, []string](stagedRooms) // fails only for a size of zero
 	listings, _ := lru.New[string, listingGuess](stagedRooms)
+	crowded, _ := lru.New[string, struct{}](stagedRooms)
 	relays, _ := rooms.(Relays)
 	incidents, _ := rooms.(Incidents)
 	cohorts, _ := rooms.(Cohorts)
-	return &Service{rooms: rooms, cohorts: cohorts, relays: relays, incidents: incidents, now: now, stages: stages, listings: listings}
+	return &Service{rooms: rooms, cohorts: cohorts, relays: relays, incidents: incidents, now: now, stages: stages, listings: listings, crowded: crowded}
 }
 
 // Options adjust a verdict.

@@ -14,19 +14,22 @@ import (
 // those who were there from the day before the ticket's time. If that gives the complainant by their whole name or their id, earlier namesakes do not count.
 func findSessions(ctx context.Context, room Room, r *ticketparse.Split, times *ticketparse.Times) (*scan.Answer, error) {
 	complainants := func(a *scan.Answer) []ticketparse.Person { return r.Complainant(gather(slices.Clone(a.Found))) }
-	focus := times.Focus()
-	recent, err := room.Ask(ctx, &scan.Question{Find: r.Mention, FindSince: max(0, times.Within(1).From), Focus: focus})
+	recent, err := room.Ask(ctx, recentFind(r, times))
 	if err != nil || !recent.PassedOver {
 		return recent, err
 	}
 	if slices.ContainsFunc(times.Present(complainants(recent)), func(p ticketparse.Person) bool { return p.Fit.Whole || p.Fit.ID }) {
 		return recent, nil
 	}
-	ever, err := room.Ask(ctx, &scan.Question{Find: r.Mention, Focus: focus})
+	ever, err := room.Ask(ctx, &scan.Question{Find: r.Mention, Focus: times.Focus()})
 	if err != nil || ever.Narrowed == scan.NotNarrowed {
 		return ever, err
 	}
 	return ever, checkNarrowed(r, ever.Narrowed, complainants(ever))
+}
+
+func recentFind(r *ticketparse.Split, times *ticketparse.Times) *scan.Question {
+	return &scan.Question{Find: r.Mention, FindSince: max(0, times.Within(1).From), Focus: times.Focus()}
 }
 
 // checkNarrowed asks back unless a search that could not read every lane is sure to have found all who fit as well as these people.

@@ -102,7 +102,8 @@ type batch struct {
 // ask has a round answered together with others. It returns neither an answer nor an error if the round must go alone.
 func (b *batches) ask(ctx context.Context, r *round) (*heard, error) {
 	room := &r.request.Room
-	goesAlone := r.request.ForErasure || dear(r.request.Questions[0])
+	q := r.request.Questions[0]
+	goesAlone := r.request.ForErasure || dear(q) || q.FindsInPanel()
 	if goesAlone || !batched(room) || r.request.From != 0 {
 		return nil, nil
 	}

@@ -40,9 +40,9 @@ func (h *health) noteBatch(addr string, took time.Duration) {
 func loyal(room *command.Room) bool { return room.Lanes-room.Retired >= loyalFrom }
 
 // cheapAnywhere reports whether a request costs about the same on any copy, and so is hedged in a huge room too.
-// A census reads no windows, and those of a scope's few lanes are kept on every copy.
+// A census reads no windows, and those of a scope's few lanes are kept on every copy, as are the names of a panel.
 func (r *askRequest) cheapAnywhere() bool {
-	return r.Only != nil || !slices.ContainsFunc(r.Questions, func(q *scan.Question) bool { return !q.IsCensus() })
+	return r.Only != nil || r.Questions[0].FindsInPanel() || !slices.ContainsFunc(r.Questions, func(q *scan.Question) bool { return !q.IsCensus() })
 }
 
 // loyalOrder is order for a huge room. Which copy stands in for another does not depend on who answered first, so all processes agree.

@@ -137,12 +137,7 @@ func (m *room) askScope(ctx context.Context, q *scan.Question) (*scan.Answer, er
 	if numbers == nil || len(numbers) > widestScope {
 		return nil, nil
 	}
-	var shards []uint32
-	for _, number := range numbers {
-		shards = append(shards, asked.ShardOf(number))
-	}
-	slices.Sort(shards)
-	request := m.request(q, asked, slices.Compact(shards))
+	request := m.request(q, asked, shardsOf(&asked, numbers))
 	request.Only = numbers
 	some, err := m.readScope(ctx, request)
 	if err != nil {
@@ -156,4 +151,13 @@ func (m *room) askScope(ctx context.Context, q *scan.Question) (*scan.Answer, er
 	noteNames(ctx, m.id, q, &some.Answer)
 	c.complete(&some.Answer, numbers)
 	return &some.Answer, m.learn(info, some.Seen)
+}
+
+// shardsOf lists the shards of some lanes, each once.
+func shardsOf(info *command.Room, numbers []int) (shards []uint32) {
+	for _, number := range numbers {
+		shards = append(shards, info.ShardOf(number))
+	}
+	slices.Sort(shards)
+	return slices.Compact(shards)
 }

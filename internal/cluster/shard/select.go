@@ -49,6 +49,9 @@ func (s *Shard) lanesFor(id string, room *command.Room, from int, q *scan.Questi
 		further, others = append(picked.numbers, further...), rest.Answer(q, watermark.Hold{Frontier: list.total.Frontier}.Limit(v.logTime), v.Now())
 		others.Narrowed = picked.narrowed
 	}
+	if q.FindsInPanel() {
+		further = slices.DeleteFunc(slices.Clone(further), func(number int) bool { return !room.MayHavePanel(number) })
+	}
 	if q.OnlyFinds() && len(further) > 0 {
 		further, err = s.findIn(id, room, further, q, others)
 	}

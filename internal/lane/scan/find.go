@@ -3,7 +3,9 @@ package scan
 import (
 	"slices"
 
+	"example.com/freezeframe/internal/lane/panel"
 	"example.com/freezeframe/internal/query/ticketparse"
+	"example.com/freezeframe/report"
 )
 
 const (
@@ -52,6 +54,9 @@ func (s *Search) AddByID(lane Lane) {
 func (s *Search) AddByName(fit ticketparse.Fit, lane Lane, slot uint32) {
 	if int(slot) >= lane.Roster().Len() {
 		return // the lane has expired during the search, and has been made again
+	}
+	if s.q.Panel && !panel.Has(lane.Roster().ID(slot), report.Viewer) {
+		return
 	}
 	m := memberAt(lane, slot)
 	counts := s.counts(&m, lane)
@@ -128,3 +133,6 @@ func (a *Answer) find(q *Question, lane Lane) error {
 func (q *Question) OnlyFinds() bool {
 	return q.Find != nil && q.Suggest == nil && q.People == nil && !q.Everyone && !q.Extent && q.Time().Empty()
 }
+
+// FindsInPanel reports whether the question only seeks a name in the panel, and so concerns no lane that has none of that.
+func (q *Question) FindsInPanel() bool { return q.Panel && q.OnlyFinds() }

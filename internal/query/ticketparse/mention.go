@@ -42,6 +42,11 @@ func (m Mention) meaningful() (words uint64) {
 	return words
 }
 
+// IsWholeName reports whether a fit is by somebody's whole name, and leaves no word of the mention that could be another's.
+func (m Mention) IsWholeName(f Fit) bool {
+	return f.Whole && !f.ID && f.Words&m.meaningful() == m.meaningful()
+}
+
 func (m Mention) quote(words uint64) string {
 	var phrases []string
 	for i := range m {
