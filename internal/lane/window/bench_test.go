@@ -191,7 +191,7 @@ func BenchmarkRaster(b *testing.B) {
 // BenchmarkMillion asks the rasters of a million viewers in turn, so that each has left the processor's nearer caches. Its times are for one lane.
 func BenchmarkMillion(b *testing.B) {
 	const lanes, relays = 62, 670
-	k := keynoteOf(mostMembers, relays)
+	k := keynoteOf(1<<14, relays)
 	sets := k.decode(b)
 	for _, c := range rasterCases {
 		b.Run(c.name, func(b *testing.B) {

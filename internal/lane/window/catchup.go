@@ -47,8 +47,8 @@ const (
 
 // catchUp adds all that the sets have come to say of the time before until.
 func (x *raster) catchUp(r *roster.Roster, h *holdings, until int64) readiness {
-	const aloneAMember = 8
-	if len(x.alone) > aloneAMember*mostMembers || len(x.relays.list()) > 2*mostRelays {
+	const mostAlone = 1 << 17
+	if len(x.alone) > mostAlone || len(x.relays.list()) > 2*mostRelays {
 		return spent
 	}
 	x.admit(r)

@@ -26,9 +26,9 @@ type counter struct {
 	// losses is by row too, and losing has the rows for which it is not zero.
 	losses []loss
 	losing rowSet
-	// moves and edges are by relay. Like losses, they are zero between uses.
+	// moves and tolls are by relay. Like losses, they are zero between uses.
 	moves []moves
-	edges []Histogram
+	tolls []toll
 	calm  [1 << calmBits]calmFinding
 	// grave is memory for what countStrays returns.
 	grave [256]uint8
@@ -40,6 +40,14 @@ const calmBits, placeBits = 8, 12
 
 // loss is when a session was losing the probe's streams, and when sharply placed reports say so of a sender on whom it was affected.
 type loss struct{ hit, onset Ticks }
+
+// toll is what the third pass finds on one relay.
+type toll struct {
+	edges Histogram
+	// affected is by whether they stayed. Unspared is those of them whom the first pass has counted as spared.
+	affected [2]int32
+	unspared int32
+}
 
 // calmFinding is how all those fared who had one subscription, reported on the same ticks and had no sign.
 type calmFinding struct {
@@ -68,9 +76,9 @@ func (j *judge) countAll(t *table, hashes [][2]uint64, sum *partial) {
 	c.judge, c.table, c.first, c.hashes, c.sum = j, t, uint(t.tick(j.Ruler.Span.From)), hashes, sum
 	c.decisive = j.around | j.Core | j.Opening | j.Roll
 	rows, relays := len(t.views), len(t.relays.list())
-	c.present, c.losses, c.losing = slices.Grow(c.present[:0], rows)[:rows], lengthened(c.losses, rows), c.losing.forRows(rows)
+	c.present, c.losses, c.losing = slices.Grow(c.present[:0], rows)[:rows], lengthened(c.losses, rows), c.losing[:0].forRows(rows)
 	// A row with no view counts nobody, but on relay 0.
-	c.moves, c.edges = lengthened(c.moves, max(1, relays)), lengthened(c.edges, relays)
+	c.moves, c.tolls = lengthened(c.moves, max(1, relays)), lengthened(c.tolls, relays)
 	sum.compared, sum.affected = sum.compared.forRows(rows), sum.affected.forRows(rows)
 
 	c.countAsCalm()
@@ -156,9 +164,7 @@ func (c *counter) countSigns(of watchedTrack, relays int) {
 	column.keepInOrder()
 	for start := 0; start < len(column.heads); start += len(c.grave) {
 		heads := column.heads[start:min(start+len(c.grave), len(column.heads))]
-		for _, i := range c.countStrays(&ch, heads) {
-			c.countTrail(&ch, column, start+int(i))
-		}
+		c.countTrails(&ch, column, start, c.countStrays(&ch, heads))
 	}
 	// A client may invent any number of senders and of relays, so the cost must not be their product.
 	if len(column.heads) >= relays {
@@ -193,32 +199,38 @@ func (c *counter) countStrays(ch *selector, heads []head) (grave []uint8) {
 	return c.grave[:n]
 }
 
-// countTrail corrects the vote of the session that has the trail at an index.
-func (c *counter) countTrail(ch *selector, column *column, i int) {
-	h, g, first := &column.heads[i], &column.grades[i], c.first
-	if c.present[h.row]&c.Core == 0 {
-		return
-	}
-	moves := &c.moves[c.table.views[h.row].relay]
-	if h.depth&hasTracks != 0 {
-		c.countByTrack(h.row, ch.sender, i, moves)
-		return
-	}
-	counted := ch.steady.watched & c.present[h.row]
-	saw, heavy, sharp := c.sightFor(ch, counted), g.heavy.from(first)&counted, g.sharp.from(first)&counted
-	class, v := c.classify(saw, h.touched.from(first)&counted, heavy, sharp, g.starved.from(first)&counted)
-	if class == unseen {
-		return
-	}
-	moves.add(v, 1)
-	moves[Clean] -= int32(bit(saw.traits&wouldShow != 0))
-	if ch.lost {
-		c.noteLoss(h.row, class, heavy, sharp)
+// countTrails corrects the votes of the sessions that have some of a column's trails, by their indexes from start.
+func (c *counter) countTrails(ch *selector, column *column, start int, indexes []uint8) {
+	heads, grades, first := column.heads[start:], column.grades[start:], c.first
+	for _, i := range indexes {
+		h, g := &heads[i], &grades[i]
+		moves, counted := &c.moves[c.table.views[h.row].relay], ch.steady.watched&c.present[h.row]
+		if h.depth&hasTracks != 0 {
+			c.countByTrack(h.row, ch.sender, start+int(i), moves)
+			continue
+		}
+		saw := ch.steady
+		if (counted^saw.watched)&c.decisive != 0 {
+			saw = c.sightOf(counted, ch.unsent)
+		}
+		heavy, sharp := g.heavy.from(first)&counted, g.sharp.from(first)&counted
+		class, v := c.classify(saw, h.touched.from(first)&counted, heavy, sharp, g.starved.from(first)&counted)
+		if class == unseen {
+			continue
+		}
+		moves[(int(class)+starvedMove*int(v>>starvedCounter&1))%len(moves)]++
+		moves[Clean] -= int32(bit(saw.traits&wouldShow != 0))
+		if ch.lost {
+			c.noteLoss(h.row, class, heavy, sharp)
+		}
 	}
 }
 
 // countByTrack corrects a session's vote on a sender on whose tracks it has trails of their own. Its joined trail is at an index.
 func (c *counter) countByTrack(row, sender uint32, joined int, moves *moves) {
+	if c.present[row]&c.Core == 0 {
+		return
+	}
 	selectors := c.selectorsFor(c.table.views[row].subscription)
 	i, takenIn := slices.BinarySearchFunc(selectors, sender, func(ch selector, sender uint32) int { return int(ch.sender) - int(sender) })
 	if !takenIn || len(selectors[i].tracks) == 0 {
@@ -262,36 +274,54 @@ func (c *counter) takeMoves(relay, sender uint32) {
 	*m = moves{}
 }
 
-// countLosses is the third pass. An affected session's standing is a fate with no votes.
+// countLosses is the third pass.
 func (c *counter) countLosses(relays int) {
-	sum, anyLoss := c.sum, false
-	fateOf := func(s standing) uint32 { return sum.fateOf(s, nil, &c.fates) }
-	wasSpared, struck := fateOf(standing{status: spared}), [...]uint32{fateOf(standing{affected, unknownSequel}), fateOf(standing{affected, stayed})}
-	for row := range c.losing.all {
-		l, relay := c.losses[row], c.table.views[row].relay
-		c.losses[row], anyLoss = loss{}, true
-		c.edges[relay].addEdges(l.hit, 1)
-		if !sum.affected.has(row) {
-			continue
+	sum, views, aftermath := c.sum, c.table.views, c.aftermath
+	var onsets [rulerTicks + 1]int32
+	var spared0, spared1 uint64
+	for i, losing := range c.losing {
+		affected, wasSpared := sum.affected[i], sum.compared[i]&sum.affected[i]
+		for ; losing != 0; losing &= losing - 1 {
+			at := bits.TrailingZeros64(losing)
+			row := 64*i + at
+			l, hash, on := c.losses[row], c.hashes[row], &c.tolls[views[row].relay]
+			c.losses[row] = loss{}
+			on.edges.addEdges(l.hit, 1)
+			if affected>>at&1 == 0 {
+				continue
+			}
+			unspared := wasSpared >> at & 1
+			spared0, spared1 = spared0+hash[0]&-unspared, spared1+hash[1]&-unspared
+			sum.sum.Add(hash, true)
+			on.unspared += int32(unspared)
+			on.affected[bit(c.present[row]&aftermath != 0)]++
+			onsets[l.onset.First()]++
 		}
-		if sum.compared.has(row) {
-			*c.share(relay, wasSpared)--
-			addWitness(&sum.sum, c.hashes[row], false, -1)
-		}
-		sum.compared.set(row, true)
-		*c.share(relay, struck[bit(c.present[row]&c.aftermath != 0)])++
-		sum.sum.Add(c.hashes[row], true)
-		if l.onset != 0 {
-			sum.onsets[l.onset.First()%len(sum.onsets)]++
+		c.losing[i] = 0
+	}
+	for i := range sum.affected {
+		sum.compared[i] |= sum.affected[i]
+	}
+	addWitness(&sum.sum, [2]uint64{spared0, spared1}, false, -1)
+	sum.onsets.add((*Histogram)(onsets[:]))
+	for relay := range uint32(relays) {
+		c.takeToll(relay)
+	}
+}
+
+// takeToll adds a relay's toll to the sum. A standing is a fate with no votes.
+func (c *counter) takeToll(relay uint32) {
+	on := &c.tolls[relay]
+	if *on == (toll{}) {
+		return
+	}
+	c.sum.addEdgesOn(relay, &on.edges)
+	for i, s := range [...]standing{{status: spared}, {affected, unknownSequel}, {affected, stayed}} {
+		if n := [...]int32{-on.unspared, on.affected[0], on.affected[1]}[i]; n != 0 {
+			*c.share(relay, c.sum.fateOf(s, nil, &c.fates)) += n
 		}
 	}
-	clear(c.losing)
-	for relay := 0; relay < relays && anyLoss; relay++ {
-		if edges := &c.edges[relay]; *edges != (Histogram{}) {
-			sum.addEdgesOn(uint32(relay), edges)
-			*edges = Histogram{}
-		}
-	}
+	*on = toll{}
 }
 
 // rowSet has a bit for each row.
@@ -304,14 +334,4 @@ func (s rowSet) has(row uint32) bool { return int(row/64) < len(s) && s[row/64]>
 
 func (s rowSet) set(row uint32, in bool) {
 	s[row/64] = s[row/64]&^(1<<(row%64)) | uint64(bit(in))<<(row%64)
-}
-
-func (s rowSet) all(yield func(uint32) bool) {
-	for i, word := range s {
-		for ; word != 0; word &= word - 1 {
-			if !yield(uint32(64*i + bits.TrailingZeros64(word))) {
-				return
-			}
-		}
-	}
 }

@@ -339,7 +339,10 @@ func (j *judge) classify(saw sight, touched, heavy, sharp, starved Ticks) (Class
 	// Over a long episode, nearly everybody loses a stray packet at some time.
 	hit, seen := touched&j.Core, saw.watched&j.Core
 	hungry := bit(4*(starved&hit).Len() >= max(1, hit.Len()))
-	heavy, touched = heavy.widen(j.Slack)&seen, touched.widen(j.Slack)&seen
+	if j.Slack > 0 {
+		heavy, touched = heavy.widen(j.Slack), touched.widen(j.Slack)
+	}
+	heavy, touched = heavy&seen, touched&seen
 	class := classes[saw.traits|bit(heavy.Len() >= saw.need)*mostlyHit|bit(j.Opening&touched != 0)*fromOpening|
 		bit(sharp&j.Lead != 0)*hitBefore|bit(touched.Len() >= saw.need)*mostlyTouched|bit(touched != 0)*everTouched]
 	return class, 1<<(class%8) | vote(bit(class >= Grazed)&hungry)<<starvedCounter

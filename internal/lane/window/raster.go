@@ -9,7 +9,7 @@ import (
 )
 
 // mostMembers is the largest lane that gets rasters, and mostRelays the most that its room may name. They bound a raster's memory.
-const mostMembers, mostRelays = 1 << 14, 1 << 13
+const mostMembers, mostRelays = 1 << 16, 1 << 13
 
 // senderSet is a set of senders, by a hash of their names, that may hold too many.
 type senderSet uint64

@@ -29,10 +29,11 @@ type stormLane struct {
 	streams []*world.Stream
 }
 
-func newStormLane(t *testing.T, config mix.Config) (*stormLane, *mix.Room) {
+func newStormLane(tb testing.TB, config mix.Config) (*stormLane, *mix.Room) {
+	tb.Helper()
 	m, err := mix.New(config)
 	if err != nil {
-		t.Fatal(err)
+		tb.Fatal(err)
 	}
 	l := &stormLane{Lane: lane.New(0, opening), cache: window.NewScanCache(64 << 20)}
 	for seat := range m.Seats() {
@@ -49,7 +50,8 @@ func newStormLane(t *testing.T, config mix.Config) (*stormLane, *mix.Room) {
 }
 
 // advance registers those who join before a time, and saves the reports that arrive before it.
-func (l *stormLane) advance(t *testing.T, now int64) {
+func (l *stormLane) advance(tb testing.TB, now int64) {
+	tb.Helper()
 	var r report.Report
 	var row report.Row
 	var scratch lane.Scratch
@@ -71,14 +73,15 @@ func (l *stormLane) advance(t *testing.T, now int64) {
 				_, err = l.Save(uint32(slot), row.Append(nil), &scratch)
 			}
 			if err != nil {
-				t.Fatal(err)
+				tb.Fatal(err)
 			}
 		}
 	}
 }
 
 // seal begins a seal, or ends the one that has begun.
-func (l *stormLane) seal(t *testing.T) {
+func (l *stormLane) seal(tb testing.TB) {
+	tb.Helper()
 	if l.sealing == nil {
 		l.sealing = l.Seal()
 		return
@@ -86,7 +89,7 @@ func (l *stormLane) seal(t *testing.T) {
 	encoded, _ := l.sealing.Windows().AppendBinary(nil)
 	set, err := summary.Decode(encoded)
 	if err != nil {
-		t.Fatal(err)
+		tb.Fatal(err)
 	}
 	set.KeepAs(uint64(len(l.stored) + 1))
 	l.stored, l.sealing = append(l.stored, set), nil
@@ -171,6 +174,35 @@ func TestAStormsProbesGetThePlainAnswers(t *testing.T) {
 			}
 			if outlivedSeals < 10 {
 				t.Errorf("a raster outlived a seal only %d times", outlivedSeals)
+			}
+		})
+	}
+}
+
+// BenchmarkStormLane asks a full lane about the host's fault, and about a calm time before it.
+func BenchmarkStormLane(b *testing.B) {
+	const viewers = 13_000 // with those who reload, they fill a lane
+	storm := world.Span{From: opening + 60_000, To: opening + 120_000}
+	l, room := newStormLane(b, mix.Config{Seed: 1, Start: opening, Length: time.Hour, Seats: viewers, Keynote: viewers, Storm: storm})
+	fault := room.Stage[0].Faults[0].From
+	for now := int64(opening); now < fault+40_000; now += 10_000 {
+		l.advance(b, now)
+	}
+	l.seal(b)
+	l.seal(b)
+	for _, c := range []struct {
+		name     string
+		from     int64
+		distinct int
+	}{{"shared/same", fault, 1}, {"shared/new", fault, 1 << 20}, {"private/new", storm.From - 20_000, 1 << 20}} {
+		b.Run(c.name, func(b *testing.B) {
+			q := &window.Query{Probes: []window.Probe{anyProbe(rand.New(rand.NewPCG(1, 1)), room, c.from)}}
+			p := &q.Probes[0]
+			p.Until, p.Witnesses, p.Slack, p.Roll = storm.To+60_000, 100, 0, 0
+			for asked := 0; b.Loop(); asked++ {
+				p.Lead = window.Ticks(asked%c.distinct) << 44
+				a, _ := window.AskSessions(q, l, nil, func() error { return nil })
+				_, _ = a.Probes[0].MarshalBinary()
 			}
 		})
 	}
