@@ -185,6 +185,9 @@ func (l *Intervals) OfSession(slot uint32, span clock.Span, visit func(*Interval
 			}
 		}
 	}
+	if len(l.Buckets) == 0 {
+		return // before anything is moved to the heap
+	}
 	var one Interval
 	for i := range l.Buckets {
 		s := &l.Buckets[i]

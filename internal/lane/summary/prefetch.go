@@ -30,5 +30,27 @@ func (s *Set) FetchFor(slots []uint32, plans []*Plan) {
 	}
 }
 
+// FetchSessions asks for the memory that OfSession will need for some sessions, if the list is being built.
+// It follows their chains side by side. For one alone, the processor would wait for memory at every step.
+func (l *Intervals) FetchSessions(slots []uint32) {
+	var few [32]uint32
+	chains := few[:0]
+	for _, slot := range slots {
+		if int(slot) < len(l.Newest) && l.Newest[slot] != 0 {
+			chains = append(chains, l.Newest[slot])
+		}
+	}
+	for len(chains) > 0 {
+		going := chains[:0]
+		for _, at := range chains {
+			prefetch.Of(&l.All[at-1]).Fetch()
+			if previous := l.Previous[at-1]; previous != 0 {
+				going = append(going, previous)
+			}
+		}
+		chains = going
+	}
+}
+
 // watchedPageBytes is a shape's page with its amounts.
 const watchedPageBytes = 144

@@ -223,7 +223,15 @@ func (x *raster) staleRows(harmless uint8) (slots []uint32) {
 func (x *raster) refresh(h *holdings, sets []mapped, harmless uint8) readiness {
 	var all []mapped
 	state := ready
-	for _, slot := range x.staleRows(harmless) {
+	slots := x.staleRows(harmless)
+	for i, slot := range slots {
+		const together = 32
+		if i%together == 0 {
+			for _, s := range sets {
+				s.set.Watching.FetchSessions(slots[i:min(i+together, len(slots))])
+				s.set.Marks.FetchSessions(slots[i:min(i+together, len(slots))])
+			}
+		}
 		tick := pageLength - int(x.stale[slot])
 		news := clock.Span{From: x.time(tick), To: x.covers.To}
 		switch retold := x.unsettled.has(slot) || x.getsSecondView(slot, sets, news); {

@@ -88,8 +88,8 @@ func (j *judge) countAll(t *table, hashes [][2]uint64, sum *partial) {
 				c.countSigns(j.tracks[i], relays)
 			}
 		}
-		c.countLosses(relays)
 	}
+	c.countLosses(relays)
 	// After a panic the memory may not be as the next count expects it, so this is not deferred.
 	c.judge, c.table, c.hashes, c.sum = nil, nil, nil, nil
 	spareCounters.Put(c)
@@ -143,7 +143,8 @@ func (c *counter) countOrLearn(row uint32, calm *calmFinding) (counted bool) {
 		c.judgeRow(t, row, &found)
 		if found.status != absent {
 			*c.share(found.relay, c.sum.fateOf(found.standing, c.casts, &c.fates))++
-			c.sum.addAllButShare(&found, row, c.hashes[row], 1)
+			c.tolls[found.relay].edges.addEdges(found.hit, 1)
+			c.sum.addStanding(&found, row, c.hashes[row], 1)
 			c.sum.setStatus(row, found.status)
 		}
 		c.present[row] = 0

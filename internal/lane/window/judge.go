@@ -27,6 +27,8 @@ type judge struct {
 	presences        []presence
 	// story is memory for that of the latest row.
 	story story
+	// draft is memory for a count that will be kept.
+	draft partial
 	// casts has the votes of the latest finding.
 	casts []cast
 	// fates has, by a hash of a fate, its number in some count. It is only a guess, so it is never cleared.

@@ -93,9 +93,9 @@ func (ks *keptCounts) countFor(j *judge, t *table, r *roster.Roster) *keptCount 
 		ks.byKey.Add(key, k)
 	}
 	if !found || !ks.mend(k, j, t, r) {
-		const usualFates, usualShares = 64, 256
-		k.partial = &partial{count: count{fates: make([]fate, 0, usualFates), casts: make([]cast, 0, usualFates), entries: make([]share, 0, usualShares)}}
-		j.countAll(t, r.Hashes(), k.partial)
+		j.draft.reset()
+		j.countAll(t, r.Hashes(), &j.draft)
+		k.partial = j.draft.trimmed()
 		k.counted, k.listed = len(k.entries), false
 	}
 	const witnessesBytes = 40 * mostKeptWitnesses

@@ -24,8 +24,9 @@ type sending struct{ slot, relay uint32 }
 
 // edge is how many more sessions on a relay were hit in a tick than in the one before.
 type edge struct {
-	relay, tick uint32
-	sessions    int32
+	// place is the relay's number times rulerTicks, plus the tick.
+	place    uint32
+	sessions int32
 }
 
 // add counts a session in, or out if n is -1. It must be the one that was judged last.
@@ -36,14 +37,15 @@ func (p *partial) add(j *judge, f *finding, slot uint32, hash [2]uint64, n int32
 	if fate := p.fateOf(f.standing, j.casts, &j.fates); !p.fates[fate].empty() {
 		p.entries = append(p.entries, share{f.relay, fate, n})
 	}
-	p.addAllButShare(f, slot, hash, n)
-}
-
-func (p *partial) addAllButShare(f *finding, slot uint32, hash [2]uint64, n int32) {
 	p.changes.addEdges(f.hit, n)
 	for edges, sessions := f.hit^f.hit<<1, n; edges != 0; edges, sessions = edges&(edges-1), -sessions {
-		p.edges = append(p.edges, edge{f.relay, uint32(edges.First()), sessions})
+		p.edges = append(p.edges, edge{f.relay*rulerTicks + uint32(edges.First()), sessions})
 	}
+	p.addStanding(f, slot, hash, n)
+}
+
+// addStanding counts all of a finding that does not go by relay.
+func (p *partial) addStanding(f *finding, slot uint32, hash [2]uint64, n int32) {
 	if f.status == affected && int(f.onset) < len(p.onsets) {
 		p.onsets[f.onset] += n
 	}
@@ -69,7 +71,7 @@ func (p *partial) addEdgesOn(relay uint32, changes *Histogram) {
 	p.changes.add(changes)
 	for tick, n := range changes {
 		if n != 0 {
-			p.edges = append(p.edges, edge{relay, uint32(tick), n})
+			p.edges = append(p.edges, edge{relay*rulerTicks + uint32(tick), n})
 		}
 	}
 }
@@ -86,6 +88,23 @@ func (p *partial) witnessed(slot uint32) status {
 		return absent
 	}
 	return spared + status(bit(p.affected.has(slot)))
+}
+
+// trimmed returns a copy that takes no more memory than it must, and shares none.
+func (p *partial) trimmed() *partial {
+	c := *p
+	c.fates, c.casts, c.edges = slices.Clone(p.fates), slices.Clone(p.casts), slices.Clone(p.edges)
+	c.entries = slices.Clone(slices.DeleteFunc(p.entries, func(s share) bool { return s.sessions == 0 || p.fates[s.fate].empty() }))
+	c.sources, c.compared, c.affected = slices.Clone(p.sources), slices.Clone(p.compared), slices.Clone(p.affected)
+	return &c
+}
+
+// reset empties it, and keeps its memory.
+func (p *partial) reset() {
+	*p = partial{
+		count: count{fates: p.fates[:0], casts: p.casts[:0], entries: p.entries[:0]},
+		edges: p.edges[:0], sources: p.sources[:0], compared: p.compared[:0], affected: p.affected[:0],
+	}
 }
 
 // amendment returns an empty count, in which some of p's sessions can be counted out and in again without a change to p.
@@ -126,8 +145,8 @@ func (j *judge) answer(a *ProbeAnswer, r *roster.Roster, parts ...*partial) {
 		a.All.add(&p.changes)
 		a.Sum.Merge(p.sum)
 		for _, e := range p.edges {
-			if anybodyNear && e.relay == near {
-				a.Near[e.tick%rulerTicks] += e.sessions
+			if anybodyNear && e.place/rulerTicks == near {
+				a.Near[e.place%rulerTicks] += e.sessions
 			}
 		}
 	}
@@ -144,6 +163,6 @@ func (j *judge) answer(a *ProbeAnswer, r *roster.Roster, parts ...*partial) {
 }
 
 func (p *partial) bytes() int {
-	const fixed, source, edge = 768, 8, 12
+	const fixed, source, edge = 768, 8, 8
 	return fixed + p.count.bytes() + source*cap(p.sources) + edge*cap(p.edges) + 8*(cap(p.compared)+cap(p.affected))
 }
