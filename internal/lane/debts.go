@@ -176,13 +176,17 @@ func (l *Lane) countRecent(d *debtors, sum *ledger.Debts, names ledger.Namer) {
 	}
 	tried := 0
 	for slot := range l.roster.InOrder() {
-		if !names.Wants(slot) {
+		// A look at an id costs far more than one at a debt, so it is taken only now and then while nobody is awaited.
+		const lookEvery = 32
+		seat, seated := l.seats.of(slot)
+		awaited := seated && sum.AwaitsSteady(d.recent[seat])
+		tried++
+		if (awaited || tried%lookEvery == 0) && !names.Wants(slot) {
 			return
 		}
-		if seat, seated := l.seats.of(slot); seated && sum.AwaitsSteady(d.recent[seat]) {
+		if awaited {
 			names.Take(slot)
 		}
-		tried++
 		if tried == namedWithin {
 			break
 		}

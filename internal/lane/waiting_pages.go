@@ -42,8 +42,8 @@ type waitingWindows struct {
 	summedReports int
 }
 
-// waitingPageKey keeps the reports that are likely to move apart from the others. A move makes a raster wrong, so rasters
-// leave the first kind out, and each probe reads those sessions itself. That would be too dear for all who have no exchanges.
+// waitingPageKey keeps the reports that are likely to move apart from the others. A move in a kept set ends its rasters.
+// So the first kind's sets are not kept, and each probe looks through them for changes. That would be too dear for all who have no exchanges.
 type waitingPageKey struct {
 	number  int64
 	mayMove bool
@@ -88,7 +88,7 @@ func (l *Lane) noteWaitingMoves(slot uint32, moving *waiting, to clock.Placement
 	if w == nil {
 		return
 	}
-	// The page stays out of rasters until the next seal, so that further moves do not have them made again and again.
+	// The page is not kept until the next seal, so that further moves do not have rasters made again and again.
 	if left := w.note(slot, waitingPageOf(moving.Seq, moving.At)); left.set != nil {
 		left.set.LetGo()
 	}
@@ -216,7 +216,7 @@ func (l *Lane) appendWaitingOn(reports []Saved, slot uint32, key waitingPageKey)
 }
 
 // weedWaitingWindows is for a seal. It drops all the windows if nobody has asked for them since the last, and otherwise the sets that have
-// changed, which have the names and tallies of reports that are gone. The seal ends the rasters of those times anyway.
+// changed, which have the names and tallies of reports that are gone.
 func (l *Lane) weedWaitingWindows() {
 	w := l.waitingWindows.Load()
 	if w == nil {

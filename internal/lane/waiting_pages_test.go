@@ -280,7 +280,7 @@ func TestASecondWithVeryManyWaitingReportsIsMendedToo(t *testing.T) {
 	}
 }
 
-// Rasters follow a kept set. Each probe reads all sessions of any other itself.
+// Rasters follow a kept set. Each probe looks through any other for changes.
 func TestOnlyWaitingReportsThatMayWellMoveAreLeftOutOfRasters(t *testing.T) {
 	l := unsyncedLane(t, 1, 30)
 	kept := func() (serials []uint64) {

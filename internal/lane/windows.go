@@ -50,7 +50,18 @@ func (s *Stretch) Windows() *summary.Set {
 	return w.set
 }
 
+// WindowsSlice is how many reports take a millisecond or two to add to the windows.
+const WindowsSlice = 8192
+
+// catchUp goes a slice at a time. A question that has the lane's lock then does not wait for all of a seal's work.
 func (s *Stretch) catchUp() {
+	for more := true; more; {
+		more = s.CatchUpBy(WindowsSlice)
+	}
+}
+
+// CatchUpBy adds about so many more reports to the windows, and reports whether any may be left. It counts as a read.
+func (s *Stretch) CatchUpBy(reports int) (more bool) {
 	w := &s.windows
 	w.catchingUp.Lock()
 	defer w.catchingUp.Unlock()
@@ -73,6 +84,7 @@ func (s *Stretch) catchUp() {
 			slot, plan := rest.slot(), w.plans[rest.layout()]
 			r.reset()
 			rest = r.add(rest)
+			reports -= len(r.series)
 			for i := range r.series {
 				if saved := &r.series[i]; saved.plain {
 					w.set.AddPlain(slot, saved.At, plan, int64(saved.dur), saved.hidden)
@@ -81,7 +93,11 @@ func (s *Stretch) catchUp() {
 				}
 			}
 		}
+		if reports <= 0 {
+			return true
+		}
 	}
+	return false
 }
 
 // fetchAhead asks for what the next few entries will change. Each leads through four places in memory, and these waits then overlap.

@@ -14,7 +14,7 @@ const (
 	DefaultRetention = 7 * 24 * time.Hour
 	// DefaultLaneSize is in sessions. Each round of a ticket waits for its slowest lane,
 	// so few are better than many, while one is still a small part of a shard's load.
-	// It is the most for which a lane gets rasters. See journal/storm-on-a-million.md.
+	// See journal/storm-on-a-million.md.
 	DefaultLaneSize = 16384
 	// MaxLaneSize keeps one lane's share of a keynote within what one core can apply.
 	MaxLaneSize = 65536

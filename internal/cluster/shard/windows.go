@@ -3,6 +3,7 @@ package shard
 import (
 	"errors"
 
+	"example.com/freezeframe/internal/lane"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/roster"
 	"example.com/freezeframe/internal/lane/scan"
@@ -60,6 +61,21 @@ func (c *WindowCache) age(now int64) {
 		c.sets.Age(now, unusedLife)
 		c.scans.Age(now)
 	}
+}
+
+// makeSomeWindows reports whether the windows of the unsealed reports were so far behind that this pass has only added to them.
+// The first question on a keynote needs 100 ms for them all, which Apply must not wait for. Each pass does more, so that no flood outruns it.
+func (v *view) makeSomeWindows(q *scan.Question) (behind bool) {
+	if q.Windows == nil || q.Panel {
+		return false
+	}
+	for _, stretch := range v.held.stretches(q.Windows.Reads()) {
+		if stretch.CatchUpBy((1 + v.slices/4) * lane.WindowsSlice) {
+			v.slices, v.wanted = v.slices+1, append(v.wanted, v.givenUp)
+			return true
+		}
+	}
+	return false
 }
 
 func (v *view) ScanCache() *window.ScanCache {

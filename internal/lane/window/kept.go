@@ -43,6 +43,8 @@ type editLog struct {
 	logged int
 	// lacksBefore is one more than the number of the last edit that it has dropped.
 	lacksBefore int
+	// wantedFrom is one more than the number of the first edit that the newest count of its ticks lacks, or 0 if there is no such count.
+	wantedFrom int
 }
 
 // edit says that a row may have changed from a tick on.
@@ -67,15 +69,18 @@ type keptCount struct {
 // noteEdit must come before a row changes.
 func (ks *keptCounts) noteEdit(t *table, slot uint32, tick int) {
 	const editBytes = 320
-	if ks.byKey == nil {
+	log := &ks.logs[tick/logTicks]
+	if log.wantedFrom <= log.lacksBefore {
+		// No count can be mended from this log any more.
+		ks.edits++
+		log.lacksBefore = ks.edits
 		return
 	}
-	log := &ks.logs[tick/logTicks]
 	if log.logged < mostEdits {
 		log.latest, ks.bytes = append(log.latest, edit{number: -1}), ks.bytes+editBytes
 	}
 	e := &log.latest[log.logged%mostEdits]
-	log.logged, log.lacksBefore = log.logged+1, e.number+1
+	log.logged, log.lacksBefore = log.logged+1, max(log.lacksBefore, e.number+1)
 	e.number, e.tick, e.slot = ks.edits, tick, slot
 	t.read(slot, &e.was)
 	ks.edits++
@@ -101,6 +106,9 @@ func (ks *keptCounts) countFor(j *judge, t *table, r *roster.Roster) *keptCount 
 	const witnessesBytes = 40 * mostKeptWitnesses
 	bytes := len(key) + k.partial.bytes() + witnessesBytes
 	k.mended, k.bytes, ks.bytes = ks.edits, bytes, ks.bytes+bytes-k.bytes
+	for i := 0; i*logTicks < t.ticksBefore(j.Ruler.Span.To); i++ {
+		ks.logs[i].wantedFrom = ks.edits + 1
+	}
 	for ks.bytes > mostKeptBytes && ks.byKey.Len() > 1 {
 		ks.byKey.RemoveOldest()
 	}

@@ -8,7 +8,7 @@ import (
 	"example.com/freezeframe/internal/lane/summary"
 )
 
-// mostMembers is the largest lane that gets rasters, and mostRelays the most that its room may name. They bound a raster's memory.
+// mostMembers is the largest lane that gets rasters, which is the largest that a cluster can have. mostRelays is the most that its room may name.
 const mostMembers, mostRelays = 1 << 16, 1 << 13
 
 // senderSet is a set of senders, by a hash of their names, that may hold too many.
