@@ -38,6 +38,7 @@ func (d *Service) identify(ctx context.Context, q *inquiry, r *ticketparse.Split
 		return outcome{split: r, readings: readings}, nil
 	}
 	if refused := apierr.From(err); slices.Contains(ticketFaults, refused.Code) {
+		d.tellOfRoom(ctx, q, r.Room, refused)
 		return outcome{refused: refused}, nil
 	}
 	return outcome{}, err

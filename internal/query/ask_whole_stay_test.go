@@ -1,8 +1,10 @@
 package query_test
 
 import (
+	"strings"
 	"testing"
 
+	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/report"
 )
@@ -36,5 +38,16 @@ func TestAComplaintThatIsNoFreezeNeedsNoQuestionBack(t *testing.T) {
 		if v, err := d.Ask(t.Context(), text, "UTC", query.Options{}); err != nil || v.Reading.Participant != "u-Anna" {
 			t.Errorf("%q: got %+v and %v", text, v, err)
 		}
+	}
+}
+
+func TestATicketOnEverybodyIsToldOfTheRoomsWorstSharedEpisode(t *testing.T) {
+	d := hostsOutage("cam", 0).rooms(t).Service()
+	for text, told := range map[string]bool{"Room 1 froze for everybody at 20:12": true, "Room 1 froze at 20:12": false} {
+		_, err := d.Ask(t.Context(), text, "UTC", query.Options{})
+		if !apierr.Is(err, apierr.Invalid) || strings.Contains(err.Error(), "viewers lost") != told {
+			t.Errorf("%q: got %v", text, err)
+		}
+		t.Log(err)
 	}
 }

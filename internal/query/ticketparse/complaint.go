@@ -99,3 +99,8 @@ func (m *message) missesWriter(i int) bool {
 func (m *message) failsToJoin(i int) bool {
 	return m.tokens[i].is(joined) && m.prev(i).is(fails) && !m.namesTrouble
 }
+
+// AboutEverybody reports whether the ticket complains of a trouble that a crowd had: "it froze for everyone".
+func (t *Ticket) AboutEverybody() bool {
+	return t.When.source.find(crowd) != nil && t.Complaint() != ""
+}
