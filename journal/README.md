@@ -105,6 +105,7 @@ Their figures cannot be measured again on the very same code.
 
 - [reading-tickets](reading-tickets.md): The room's people settle what free text means. *Partly superseded by [weighing-readings](weighing-readings.md).*
 - [weighing-readings](weighing-readings.md): Each reading of a text is weighed against the person's episodes.
+- [observations](observations.md): A verdict tells what happened beside episodes, and answers the complaint first.
 - [desk](desk.md): A help desk gets one private note for each ticket.
 - [What a reading leaves unused](unused-words.md).
 - [whose-ticket](whose-ticket.md): Ask unless the writer's own words name one person, and list the episodes at other times.

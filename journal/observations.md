@@ -1,0 +1,56 @@
+# Answering the complaint that was made
+
+## The problem
+
+Customers write "it froze" for many things. Thirteen such complaints were played on Chromium and mediasoup, and release 4.0.0 gave each a final, green "No fault found".
+The host had been gone for 30 s, the round trip was 1.4 s, or the speaker was muted. The finding was right, since none of those is an episode. The reply was wrong.
+
+## Where it goes
+
+| option | why not, or why |
+| --- | --- |
+| new sides or rules | Every digest would change, and `left_reason` would revise final verdicts. The rules may not read it |
+| a pass of its own over the lanes | It would decode the person's reports a second time, which is the largest part of a calm ticket, and take a round |
+| a pass after the rules, on the answers that they got | Chosen. The query service keeps the person's accounts and the audience's grid as they go by, and a lane lists the few registrations that have a remark or no report |
+
+An observation starts from the person's own reports, and asks the room only to confirm. A healthy viewer's ticket still takes one round, and a healthy host's two.
+
+## Nobody untroubled may have one
+
+Muted microphones and absent tracks are the normal state of a meeting, so there are two thresholds. With no complaint, only a presenter on a small stage counts, and only if the microphone was off in all that is read. A complaint lowers that to 5 s, for anybody.
+
+| measure | result |
+| --- | --- |
+| the simulator, six rooms of each kind, tickets whose true side is `none`, without those who reload | 2 of 3,356 have one. In both, the only sender had really left for 45 s |
+| the same on two rooms of each kind, at first | 4 of 1,098: two reloads, and two clients that claim a mute while they send |
+| up to 150 people of each recorded case, with the side `none`, at first | 7 of 655: three rejoins, three whose host had left, and a device that only showed slides |
+
+A mute is no longer believed of a session that sends a live picture while it claims one, and a device that shows slides is not expected to speak.
+
+## Cost
+
+| measure | result |
+| --- | --- |
+| the nodes' profiles in `bench --storm --keynote 3000 --tickets 1200`, 4,689 calls | 0.08 s of the 14.3 s in which tickets were judged, or 17 µs a call. All grids at the lanes, the rules' included, took 0.53 s |
+| the grid for `meanwhile`, on 20,000 viewers in one process: one relay, the person's senders, 72 s | 0.56 ms |
+| the same for all relays and streams | 1.7 ms |
+
+`meanwhile` reads a grid and no probe, since a probe needs an episode and the senders' accounts. Health is gathered while trouble is sent at once, so the latest seconds of a grid show only those who were hit. The twelve seconds before the gap give the number who were watching.
+
+## Wrong guesses
+
+- That a grid of the whole room is cheap enough for somebody with no report at all, as that is rare. While 250,000 join it is not rare, and the room has hundreds of relays. It took 25 of the gateways' 56 s, and tickets were refused. Such a person now gets `meanwhile` only in a room of up to 300.
+- That a viewer who gets nothing is rare enough to have the senders read again. Every outage looks so. A time that is an episode is now left to the rules.
+- That a session which never reported is in the room until it is said to have left. Its lane rests and is not read, so the cluster and `diagnose` differed. Only an unmeasured session now keeps its lane awake.
+- That an absent sender is on the sender's side. In one recording the relay had thrown the host out, so the observation has no side.
+
+## Storing `left_reason` and `measured`
+
+A roster's records only grow, and these can change, so they go with `left_at` in the session's record. A lane that is restored reads only the heads of records, whose flags have no bit to spare. A `left_at` of -1 therefore says that they follow. Sessions without them keep their bytes.
+
+Giving an unmeasured session a `left_at` equal to its `joined_at` would have ended its debts with no new code. But it would then never have been in the room, and no ticket would find it. So the ledger asks whether it is measured.
+
+## What is left
+
+A ticket about a whole room is asked back with the room's worst shared episode, and gets no verdict. Judging one of those who were hit in the writer's place would put a stranger's name on a customer's link.
+`low-resolution`, a long jitter buffer and a paused element need fields that reports do not have.
