@@ -26,7 +26,7 @@ func (s *Stretch) PanelWindows(panel *roster.Panel) *summary.Set {
 	defer w.catchingUp.Unlock()
 	if w.of != panel.Serial {
 		w.set, w.read, w.of = summary.NewSet(), cursor{}, panel.Serial
-		w.set.Keep()
+		w.set.KeepUntilSealed()
 	}
 	r := s.reader()
 	defer r.close()

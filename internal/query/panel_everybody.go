@@ -28,7 +28,9 @@ const (
 	// keptCounts is far more slices with a shared fault than large rooms are asked about at once.
 	keptCounts = 1024
 	// A count that may have changed is made again after recountAfter, and any other after countLife, as reports can come late.
-	recountAfter, countLife = 15 * time.Second, 10 * time.Minute
+	recountAfter, countLife = 25 * time.Second, 10 * time.Minute
+	// countsAtOnce keeps tickets on many old faults from crowding out the rest.
+	countsAtOnce = 2
 	// countTakes at most, and the ticket that starts it waits for countWait of that.
 	countTakes, countWait = 20 * time.Second, 500 * time.Millisecond
 )
@@ -115,8 +117,9 @@ func (d *Service) countFaults(ctx context.Context, key countKey) (counted faultC
 
 // countMemo keeps the counts of a process, and makes each in one goroutine at a time.
 type countMemo struct {
-	mu   sync.Mutex
-	kept *lru.Cache[countKey, *keptCount]
+	mu       sync.Mutex
+	kept     *lru.Cache[countKey, *keptCount]
+	underWay int
 }
 
 type keptCount struct {
@@ -127,29 +130,37 @@ type keptCount struct {
 	done chan struct{}
 }
 
+type counter func(context.Context, countKey) (faultCounts, error)
+
 // get returns what is known, and starts a count if one is due. Revised says that reports on that time have come late.
-func (m *countMemo) get(ctx context.Context, key countKey, revised bool, count func(context.Context, countKey) (faultCounts, error)) faultCounts {
-	kept, done, started := m.startIfDue(key, revised, count)
-	var patience <-chan time.Time
-	// Whoever has no deadline, as diagnose has none, waits for as long as it takes.
-	if _, hurried := ctx.Deadline(); hurried && started {
-		patience = time.After(countWait)
+// Whoever has no deadline, as diagnose has none, waits for as long as the count takes.
+func (m *countMemo) get(ctx context.Context, key countKey, revised bool, count counter) faultCounts {
+	_, hurried := ctx.Deadline()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	kept := m.entry(key)
+	starts := kept.due(revised) && (!hurried || m.underWay < countsAtOnce)
+	if starts {
+		m.start(key, kept, hurried, count)
 	} else if hurried {
-		patience = time.After(0)
+		return kept.latest
 	}
+	if hurried {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, countWait)
+		defer cancel()
+	}
+	done := kept.done
+	m.mu.Unlock()
 	select {
 	case <-done:
-	case <-patience:
 	case <-ctx.Done():
 	}
 	m.mu.Lock()
-	defer m.mu.Unlock()
 	return kept.latest
 }
 
-func (m *countMemo) startIfDue(key countKey, revised bool, count func(context.Context, countKey) (faultCounts, error)) (_ *keptCount, done <-chan struct{}, started bool) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
+func (m *countMemo) entry(key countKey) *keptCount {
 	if m.kept == nil {
 		m.kept, _ = lru.New[countKey, *keptCount](keptCounts) // fails only for a size of zero
 	}
@@ -158,24 +169,34 @@ func (m *countMemo) startIfDue(key countKey, revised bool, count func(context.Co
 		kept = new(keptCount)
 		m.kept.Add(key, kept)
 	}
-	life := recountAfter
-	if kept.latest.status == verdict.Final && !revised {
-		life = countLife
+	return kept
+}
+
+func (k *keptCount) due(revised bool) bool {
+	if k.latest.status == verdict.Final && !revised {
+		return time.Since(k.began) >= countLife
 	}
-	if known && time.Since(kept.began) < life {
-		return kept, kept.done, false
-	}
-	ended := make(chan struct{})
-	kept.began, kept.done = time.Now(), ended
+	return time.Since(k.began) >= recountAfter
+}
+
+// start needs the lock. The count belongs to no ticket, so it outlasts the one that starts it.
+func (m *countMemo) start(key countKey, kept *keptCount, hurried bool, count counter) {
+	done := make(chan struct{})
+	kept.began, kept.done = time.Now(), done
+	m.underWay++
 	go func() {
-		defer close(ended)
-		ctx, cancel := context.WithTimeout(context.Background(), countTakes)
-		defer cancel()
-		if counted, err := count(ctx, key); err == nil {
-			m.mu.Lock()
-			defer m.mu.Unlock()
+		defer close(done)
+		ctx := context.Background()
+		if hurried {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, countTakes)
+			defer cancel()
+		}
+		counted, err := count(ctx, key)
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		if m.underWay--; err == nil {
 			kept.latest = counted
 		}
 	}()
-	return kept, ended, true
 }

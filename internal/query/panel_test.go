@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
@@ -44,7 +45,10 @@ var webcast = meeting{
 
 // onlyWith returns the rooms of the webcast with some of its people. Those from smallRelayFrom on are on a relay of their own.
 func onlyWith(smallRelayFrom int, keep func(i int, s *report.Session) bool) *offline.Rooms {
-	rooms := offline.New(offline.Options{LaneSize: 200})
+	return fill(offline.New(offline.Options{LaneSize: 200}), smallRelayFrom, keep)
+}
+
+func fill(rooms *offline.Rooms, smallRelayFrom int, keep func(i int, s *report.Session) bool) *offline.Rooms {
 	for i := range webcast.people {
 		s := report.Session{ID: fmt.Sprint("s-", i), Participant: person(i), Role: report.Viewer, JoinedAt: start}
 		if i == 0 {
@@ -149,5 +153,48 @@ func TestAFewOfThePanelWhoAreHitByChanceShareNoLink(t *testing.T) {
 	everybody := orPanic(rooms.Service().Verdict(t.Context(), "1", person(7), m.span(), query.Options{}))
 	if got.Panel == 0 || got.Affected != 3 || got.Rule != everybody.Rule {
 		t.Errorf("the panel says %q, and everybody %q", got.Sentence, everybody.Sentence)
+	}
+}
+
+// slowCount holds up every question on everybody's windows until it is closed.
+type slowCount struct {
+	*panelRooms
+	release chan struct{}
+}
+
+func (s slowCount) Open(ctx context.Context, id string) (query.Room, error) {
+	return tampered{s.Rooms, func(q *scan.Question, _ *scan.Answer) error {
+		if q.Windows != nil && !q.Panel {
+			<-s.release
+		}
+		return nil
+	}}.Open(ctx, id)
+}
+
+func TestATicketGetsAnEstimateWhileEverybodyIsCounted(t *testing.T) {
+	t.Parallel()
+	rooms := slowCount{&panelRooms{Rooms: onlyWith(webcast.people, nil), from: 100}, make(chan struct{})}
+	service := query.New(rooms, rooms.End)
+	hurried, cancel := context.WithTimeout(t.Context(), time.Hour)
+	defer cancel()
+	first := orPanic(service.Verdict(hurried, "1", person(7), seconds(5, 20), query.Options{}))
+	estimate := verdict.Everybody{Affected: 32 * first.Affected, Compared: 32 * first.Compared, Status: verdict.Provisional}
+	if *first.Everybody != estimate || first.Status != verdict.Final || strings.Contains(first.Sentence, "whole room") {
+		t.Errorf("%s %+v", first.Sentence, first.Everybody)
+	}
+	close(rooms.release)
+	later := orPanic(service.Verdict(t.Context(), "1", person(7), seconds(5, 20), query.Options{}))
+	if later.Everybody.Compared != 959 || later.Digest != first.Digest {
+		t.Errorf("%s %+v", later.Sentence, later.Everybody)
+	}
+}
+
+func TestEverybodysCountIsThatOfTheSendersIncident(t *testing.T) {
+	t.Parallel()
+	rooms := offline.New(offline.Options{PanelFrom: 100})
+	fill(rooms, webcast.people, nil)
+	v := orPanic(rooms.LinkingService().Verdict(t.Context(), "1", person(7), seconds(5, 20), query.Options{}))
+	if v.Incident == "" || *v.Everybody != (verdict.Everybody{Affected: 959, Compared: 959, Status: verdict.Final}) {
+		t.Errorf("%s %+v of incident %q", v.Sentence, v.Everybody, v.Incident)
 	}
 }

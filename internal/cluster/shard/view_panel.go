@@ -72,10 +72,22 @@ func (v *view) loadPanel(b history.Block, picked *roster.Panel, key cacheKey) (*
 		return cached.set, nil
 	}
 	set, err := v.sumUp(b, picked, &charged)
+	if err == nil {
+		set, err = asStored(set)
+	}
 	if err != nil {
 		return nil, err
 	}
 	set.KeepAs(b.Index)
 	cache.Put(key, cachedSet{set: set}, set.Bytes())
 	return set, v.charge(set, &charged)
+}
+
+// asStored returns a set in the form of a block's own, which takes less memory and is known never to change.
+func asStored(set *summary.Set) (*summary.Set, error) {
+	encoded, err := set.AppendBinary(nil)
+	if err != nil {
+		return nil, err
+	}
+	return summary.Decode(encoded)
 }

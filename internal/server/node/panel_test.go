@@ -105,6 +105,15 @@ func TestARoomWithAPanelHasTheFinalsOfDiagnose(t *testing.T) {
 		c.checkPanelFinals(m)
 	}
 
+	// A viewer's registration got no further than the home, and is repeated as a speaker's.
+	cutOff := report.Session{ID: "cut-off", Participant: "u-cut-off", Role: report.Viewer, JoinedAt: time.Now().UnixMilli()}
+	must(c.nodes[0].Route.Propose(c.ctx, addresses[0].Shard, command.Encode(command.KindAssign, &command.Assign{Room: placed.id, Sessions: []report.Session{cutOff}})))
+	cutOff.Role = report.Speaker
+	must(c.nodes[0].Router.Register(c.ctx, placed.id, []report.Session{cutOff}))
+	if slices.ContainsFunc(must(c.export(placed.id)), func(line string) bool { return strings.Contains(line, `"speaker"`) }) {
+		t.Error("a speaker lies in a lane that questions on the panel leave out")
+	}
+
 	check(t, c.erase(placed.id, "u-103", 0))
 	check(t, c.erase(unplaced.id, "", 0))
 	if lines := must(c.export(placed.id)); slices.ContainsFunc(lines, func(line string) bool { return strings.Contains(line, `"Guest 103"`) }) {

@@ -26,7 +26,7 @@ func ReadView(text []byte) (View, error) {
 		return View{}, err
 	}
 	// These also depend on when or how one asks, on left_at, or on reports far from the span.
-	for _, name := range []string{"watermark", "expected", "present", "leaves", "extent", "status", "coverage", "late", "waiting", "earlier", "sentence", "reading", "stays", "incident"} {
+	for _, name := range []string{"watermark", "expected", "present", "leaves", "extent", "status", "coverage", "late", "waiting", "earlier", "sentence", "reading", "stays", "incident", "everybody"} {
 		delete(fields, name)
 	}
 	if person, ok := fields["person"].(map[string]any); ok {
