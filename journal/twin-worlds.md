@@ -19,6 +19,13 @@ A test that asked for the rare world's answer was once kept as a known bug. No r
 | A sender's relay stops forwarding, and all the viewers are on one other | That other drops the sender's feed | a relay's loss; the side is right in both |
 | A sender who only speaks hides its loss | Its relay loses what it forwards | the brief's scene |
 
+Two more are whole fleets, and have tests of their own. Each was once a marked test that no rule could have passed.
+
+| rare world | common world | why that must be answered |
+| --- | --- | --- |
+| A provider has the only sender of every room, and loses what they send | A site's relays all lose packets on the way in | a site's outage must get its incident |
+| A provider has most of one relay's people, and fails them in turn | The relay fails those people in turn | a chronic relay spares some by luck too |
+
 Five more need no second recording.
 
 - **A room's only relay loses packets only on their way in, from its only sender.** Nothing observes the way between a sender and the relay's input, so this is the uplink's loss under another name.

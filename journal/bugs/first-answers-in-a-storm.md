@@ -13,10 +13,30 @@ A room of 1,100 is enough, and takes under a minute. A ticket from a room of 60,
 | A relay was blamed for a device, on the same seed | The device stalled just before, and nothing cut the two apart | Frames that come whole and are not played are [a phase](../two-faults-in-phases.md) of their own |
 | A viewer's link, or a relay, was blamed for an uplink | The viewer had no time exchanges and their clock had stepped, so the witnesses were asked about another minute | Such a clock is held against `joined_at` and the count of its reports. If it strays, no verdict rests on its time |
 | A background tab's link was blamed for its relay | Its report is a minute long. In a minute some on every relay have trouble, which passed for a provider | For a vague episode, those in step must outnumber those who had trouble at other times |
+| Its lost speech got "no episode" | A second of it in a minute passes for the hiccups of an ordinary line | It is a doubt if the viewer's other reports have far less |
+| Viewers of a small picture were told that their app may be at fault | The uplink lost half of its packets, which left no whole frame of that picture, and some of the larger one | A heavy loss that lasts explains it |
+| A speaker's uplink and the viewer's relay cost about as much, and neither was named | That doubt is for a fault that another may hide. Two that crowds shared are both proven and dated | The costlier is named |
+| A viewer's brief loss was named in place of a sender's long outage | It was credited with half of the outage, in which it may have gone on | It gets nothing for the time in which other senders came well |
+| A relay's lesser loss was named in place of a viewer's outage | The outage was in doubt, and a sure finding beside it settled it | A partial loss settles no costlier outage |
 
-**Tried and dropped.**
+## An uplink that fails just before its relay
+
+One storm of sixteen new ones had 467 wrong first answers. A speaker's uplink failed, and 1.5 s later their own relay failed its viewers. The relay was then blamed by everybody on the other relays too, and finally.
+The storm has that pair in about one seed in thirteen. Both had been taken for twins, "unless the two began apart". But the witnesses' classes allow 3 s for a loss to show, and many viewers lose a stray packet in any 3 s, so even faults 5 s apart seemed to begin together.
+
+A viewer on that relay has all the streams in each report, on one clock. So the rules read a sample of them, and ask whether most lost this sender a report sooner than the others. That takes a further round, but only if a sender lost packets while their relay's viewers alone lost somebody else.
+The uplink is blamed if the two also ended apart, by the sender's own reports. Otherwise the relay may have taken over, and both are named.
+
+| of 60 storms with that pair, from seed 1,000 | mostly right | mostly `inconclusive` | mostly wrong |
+| --- | --- | --- | --- |
+| before | OLDROW |
+| now | NEWROW |
+
+I first took the end from the same sample. Its reports stop with the episode, so three storms in four stayed `inconclusive`.
+
+## What was tried and dropped
 
 - **Moving a stray clock's reports to where the count puts them.** A step ahead cannot be told from a sleep or a wait in a lobby, and a wrong move gives a wrong blame. Rejected on paper.
-- **Never doubting which of two proven faults cost more, in a crowd.** That decided 8 of 5,600 tickets, and made one wrong.
+- **Never doubting which of two faults cost more in a crowd, even if one is the viewer's own.** That decided 8 of 5,600 tickets, and made one wrong.
 
 **What is left.** A clock that stepped ahead by under 13 s passes for an app that was slow to start.

@@ -14,18 +14,19 @@ A failed handshake was still taken for a downlink if the reports listed no track
 A relay was acquitted by a provider that failed 7 s after it, so a quarter of the trouble elsewhere must now keep step: `relay-before-provider`.
 A tagged provider that had 40% of one relay's viewers and failed them in turn got the relay blamed in 8 of 128 tickets. [The spared neighbours' tags now acquit it](../chronic-relay.md): `provider-in-bouts`.
 
-## What is open
+## The rest
 
-Each has a recording in `internal/tools/grade/testdata/misjudged`, and a test in `mirror_images_test.go`. Their causes have not been traced.
-The counts are of wrong tickets in 16 draws of the kind, on seeds that were drawn after those changes.
+Each has a recording in `internal/tools/grade/testdata/misjudged`, and a test in `mirror_images_test.go`. All five are now `inconclusive`, with the true culprit among the suspects.
 
-| recording | what happened | the answer | wrong | in 4.0.0 |
-| --- | --- | --- | --- | --- |
-| `provider-has-small-rooms` | An untagged provider has 85% of a relay's people, hosts included | `inconclusive` since [a later guard](../weighing-causes.md#two-more-guards), but without the viewer's line as a suspect | 2 of 58, before that | 2, in another draw |
-| `office-spares-one` | An office is six of seven viewers | the relay | 6 of 46 | 27 |
-| `uplink-and-lossy-viewer` | The host's uplink and one of two viewers' downlinks lose packets together | the relay | 1 of 32 | 1 |
-| `briefly-thrown-out` | The host is thrown out for 2 s | `none`, for some viewers | 1 of 48 | 32 |
-| `brief-mirrored-loss` | The only viewer loses packets for 3 s, and the relay books them to the host | the host's uplink | 0 of 32, and one in other draws | 4 |
+| recording | what happened | the cause | the fix |
+| --- | --- | --- | --- |
+| `provider-has-small-rooms` | An untagged provider has 85% of a relay's people, hosts included | A doubt about the relay listed only the sender's end | It lists the viewer's line too, unless that carried another sender |
+| `office-spares-one` | An office is six of seven viewers | One spared neighbour may be lucky or lying, and counted for nothing | One counts if all who were hit share a tag and the relay served its other rooms |
+| `uplink-and-lossy-viewer` | The host's uplink and one of two viewers' downlinks lose packets together | A second sender seemed lost too, as the relay booked that viewer's loss to them | The host got that sender whole, which clears the relay |
+| `briefly-thrown-out` | The host is thrown out for 2 s | The margins of the host's leaving excused all of it | No margin reaches into the time for which a sender is thrown out |
+| `brief-mirrored-loss` | The only viewer loses packets for 3 s, and the relay books them to the host | The edges of so brief a loss thinned the picture's share to just under a tenth | Ten lost packets will do, at half that share |
 
-A relay that stops reading a sender, resumes, and then books the gap as lost is taken for the uplink if the sender's client gives no `responses`: 9 of 48 tickets, and 39 in 4.0.0.
-With `responses` none was wrong.
+The first fix cost one wrong verdict in 6,808 on new seeds. With the viewer's line among the suspects, a lesser fault of that line settled the whole doubt. Such a doubt now counts as having the marks of two faults.
+
+A relay that stops reading a sender and then books the gap as lost is now doubted [without `responses` too](senders-count-taken-for-the-uplink.md).
+The second model was not drawn again after these fixes.

@@ -31,6 +31,8 @@ Several sentences said that the host's account was missing, though it was whole.
 - Answered checks first cleared a sender who counts no loss at all. Checks also get through between brief outages, as in `chromium-sender-blip`, so such a sender needs an outage of 10 s.
 - I required that the sender heard from the relay every 2.5 s. One who watches nobody hears only the answers, which come less often.
 
-**What is left.** Without `responses`, a relay that ignores a sender and books the gap afterwards is taken for the uplink, and so is one that ignores them too briefly for three round trips. That kind then has 77 wrong tickets of 303, where it had 164.
-Changing round trips could overrule the count too. I left that out, since a client whose round trip wavers without being measured would then lose the verdict on every dead uplink.
+**Without `responses`,** a round trip that changes twice in the outage makes the verdict `inconclusive`. I first left that out, since a client whose round trip wavers without being measured would lose the verdict on every dead uplink.
+But checks are seconds apart, so a round trip that changes in nearly every report is not measured, and is not heeded.
+
+**What is left.** A relay that ignores a sender too briefly to answer two checks, and books the gap afterwards, is taken for the uplink.
 If the only viewers are on another relay and the sender does not cut back, the link between the two is blamed, under the viewers' relay.

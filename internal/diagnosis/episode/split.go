@@ -5,8 +5,10 @@ import (
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/stat"
+	"example.com/freezeframe/internal/diagnosis/symptom"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/report"
 )
 
 // part says whether an episode is all that was lost of a sender, or one of two faults that ran into each other.
@@ -81,14 +83,29 @@ func (h *Group) partsOf(s *Episode) []*Episode {
 		outside.weigh()
 	case outside.Span.Widen(switchMs, switchMs).Overlaps(inside.Span):
 		// With no lull between them, it began or ended at some time in the shared fault: halfway, on average.
-		// It would have cost no more for each second there than it did by itself.
-		ownPercent := stat.Percent(outside.Cost(clock.Always), outside.Span.Length()*int64(len(outside.streams)))
+		percent := min(50, s.linkMayHaveFailedPercent(inside.Span))
 		for _, l := range inside.Losses {
-			outside.Losses = append(outside.Losses, Loss{Stream: l.Stream, Span: l.Span, LostMs: min(l.LostMs, l.Span.Length()*ownPercent/100) / 2})
+			outside.Losses = append(outside.Losses, Loss{Stream: l.Stream, Span: l.Span, LostMs: l.LostMs * percent / 100})
 		}
 	}
 	outside.core, outside.spansAnother = private, outside.Span.Overlaps(inside.Span.Widen(-switchMs, -switchMs))
 	return []*Episode{inside, outside}
+}
+
+// linkMayHaveFailedPercent is the share of a span in which no other sender's speech shows that the viewer's link was well.
+func (s *Episode) linkMayHaveFailedPercent(span clock.Span) int64 {
+	var well []clock.Span
+	for _, v := range s.viewings {
+		if v.From == s.From || v.Kind != report.Audio {
+			continue
+		}
+		for _, b := range v.within(span) {
+			if b.sign == symptom.Fine && !b.excused && b.pps() > pausePackets*1000 {
+				well = append(well, b.span)
+			}
+		}
+	}
+	return 100 - stat.Percent(unite(well).Overlap(span), span.Length())
 }
 
 // troubledRelays yields, in order and perhaps repeatedly, those on which most of a sender's viewers had trouble at some time in the episode.
