@@ -23,9 +23,10 @@ Muted microphones and absent tracks are the normal state of a meeting, so there 
 | --- | --- |
 | the simulator, six rooms of each kind, tickets whose true side is `none`, without those who reload | 2 of 3,356 have one. In both, the only sender had really left for 45 s |
 | the same on two rooms of each kind, at first | 4 of 1,098: two reloads, and two clients that claim a mute while they send |
-| up to 150 people of each recorded case, with the side `none`, at first | 7 of 655: three rejoins, three whose host had left, and a device that only showed slides |
+| up to 150 people of each recorded case, with the side `none`, at first | 7 of 655: three rejoins, three whose host had left, and a speaker who sent nothing at all |
+| the same now | 6 of 655: the rejoins and the absent host, which did happen |
 
-A mute is no longer believed of a session that sends a live picture while it claims one, and a device that shows slides is not expected to speak.
+A mute is no longer believed of a session that sends a live picture while it claims one, and a speaker who has no camera on either is not expected to be heard.
 
 ## Cost
 

@@ -73,8 +73,8 @@ func (o *observer) ownSending() error {
 	case !o.meantToSpeak():
 		return nil
 	case o.self.ever(clock.Always, microphone.on):
-	case o.self.ever(o.Span, microphone.listed) || o.self.ever(o.Span, hearsOthers) && !o.self.ever(o.Span, sharesScreen):
-		// Sending no sound is ordinary in a room of pictures alone, and for a device that joins to show slides.
+	case o.self.ever(o.Span, microphone.listed) || o.self.ever(o.Span, hearsOthers) && o.self.ever(o.Span, camera.on):
+		// Sending no sound is ordinary in a room of pictures alone, and for a speaker whose turn has not come.
 		o.switchedOff(o.self, microphone, lastingMs, verdict.OfNotHeard)
 	}
 	return o.notForwarded(microphone, verdict.OfNotHeard)
@@ -88,8 +88,6 @@ func (o *observer) meantToSpeak() bool {
 	})
 	return presents && !o.self.ever(o.Span, func(r *account.Placed) bool { return len(r.Received) > mostTracksOfAStage })
 }
-
-func sharesScreen(r *account.Placed) bool { return device{kind: report.Screen}.listed(r) }
 
 func hearsOthers(r *account.Placed) bool {
 	return slices.ContainsFunc(r.Received, func(t report.Received) bool { return t.Kind == report.Audio })
