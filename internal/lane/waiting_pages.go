@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"example.com/freezeframe/internal/lane/clock"
-	"example.com/freezeframe/internal/lane/ledger"
 	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/report"
 )
@@ -133,8 +132,8 @@ func (l *Lane) WaitingWindows(ends clock.Span) (sets []*summary.Set) {
 func (l *Lane) listWaiting(w *waitingWindows) {
 	w.pages, w.inOrder, w.summedPages = map[waitingPageKey]*waitingPage{}, nil, 0
 	for seat := range l.sessions {
-		if !l.irregular[seat] && l.frontiers[seat] != ledger.Settled {
-			continue // it is steady, which spares a wait for its memory
+		if l.isSteady(seat) {
+			continue
 		}
 		s := &l.sessions[seat]
 		var latest *waitingPage

@@ -16,6 +16,7 @@ import (
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/ttlcache"
 	"example.com/freezeframe/report"
 )
 
@@ -42,10 +43,11 @@ type Service struct {
 	cohorts   Cohorts   // likewise
 	now       func() time.Time
 	// stages has, by room, the senders whose reports recent tickets needed.
-	stages    *lru.Cache[string, []string]
-	listings  *lru.Cache[string, listingGuess]
-	timelines sharing[timelineKey, timeline.Timeline]
-	counts    countMemo
+	stages     *lru.Cache[string, []string]
+	listings   *lru.Cache[string, listingGuess]
+	timelines  sharing[timelineKey, timeline.Timeline]
+	counts     countMemo
+	precedents *ttlcache.Cache[repeatKey, *precedent]
 }
 
 // New returns a query service. Now is what "yesterday" and "5 minutes ago" count from.
@@ -53,9 +55,15 @@ func New(rooms Rooms, now func() time.Time) *Service {
 	stages, _ := lru.New[string, []string](stagedRooms) // fails only for a size of zero
 	listings, _ := lru.New[string, listingGuess](stagedRooms)
 	relays, _ := rooms.(Relays)
-	incidents, _ := rooms.(Incidents)
+	incidents, has := rooms.(Incidents)
+	if has {
+		incidents = notingIncidents{incidents}
+	}
 	cohorts, _ := rooms.(Cohorts)
-	return &Service{rooms: rooms, cohorts: cohorts, relays: relays, incidents: incidents, now: now, stages: stages, listings: listings}
+	return &Service{
+		rooms: rooms, cohorts: cohorts, relays: relays, incidents: incidents, now: now,
+		stages: stages, listings: listings, precedents: ttlcache.New[repeatKey, *precedent](keptRepeatBytes),
+	}
 }
 
 // Options adjust a verdict.

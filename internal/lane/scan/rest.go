@@ -107,6 +107,9 @@ func (q *Question) Time() clock.Span {
 	if q.Toll != nil {
 		read = read.Cover(q.Toll.Need().Ends)
 	}
+	if q.Stamp != nil {
+		read = read.Cover(q.Stamp.Ends)
+	}
 	for _, span := range q.Saved {
 		read = read.Cover(span)
 	}
