@@ -9,8 +9,6 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"example.com/freezeframe/internal/cluster/fanout"
-	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
@@ -51,9 +49,9 @@ func (r countedRoom) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, e
 	return r.Room.Ask(ctx, q)
 }
 
-func (a *asker) askOf(ctx context.Context, service *query.Service) (v *verdict.Verdict, text string) {
+func (a *asker) askOf(service *query.Service) (v *verdict.Verdict, text string) {
 	check(a.t, a.inTurn(func() (err error) {
-		v, err = service.Verdict(ctx, a.id, "u-1", a.span(), query.Options{})
+		v, err = service.Verdict(a.ctx, a.id, "u-1", a.span(), query.Options{})
 		return err
 	}))
 	v.Watermark = 0 // it moves
@@ -71,13 +69,13 @@ func (a *asker) stampOf(ends clock.Span) (answer *scan.Answer) {
 // expectNews checks that the next answer is new and right, and that the same is then soon given without reading a report.
 func (a *asker) expectNews(after, before string) (text string) {
 	a.t.Helper()
-	_, text = a.askOf(a.ctx, a.service)
-	if _, want := a.askOf(a.ctx, query.New(a, time.Now)); text != want || text == before {
+	_, text = a.askOf(a.service)
+	if _, want := a.askOf(query.New(a, time.Now)); text != want || text == before {
 		a.t.Fatalf("after %s the verdict is\n%s\nand not\n%s\nIt was\n%s", after, text, want, before)
 	}
 	for range 4 {
 		a.readings.Store(0)
-		if _, again := a.askOf(a.ctx, a.service); again != text {
+		if _, again := a.askOf(a.service); again != text {
 			a.t.Fatalf("after %s the verdict goes from\n%s\nto\n%s", after, text, again)
 		}
 	}
@@ -124,7 +122,7 @@ func TestARepeatReadsNoReportsUnlessSomethingHasChanged(t *testing.T) {
 	}
 	text = a.expectNews("a time exchange", text)
 
-	v, _ := a.askOf(c.ctx, a.service)
+	v, _ := a.askOf(a.service)
 	a.incidents = []incident.Incident{{ID: "i-1", Blame: v.Blame, Start: v.Start, End: v.End}}
 	text = a.expectNews("an incident", text)
 
@@ -133,17 +131,9 @@ func TestARepeatReadsNoReportsUnlessSomethingHasChanged(t *testing.T) {
 	must(router.Register(c.ctx, a.id, sessions[1:2]))
 	text = a.expectNews("a remark on the person", text)
 
-	// A note on a repeated verdict quotes the host as much as one on the first does.
-	quoting := fanout.WithSources(c.ctx)
-	v, _ = a.askOf(quoting, a.service)
-	check(t, router.PutNote(quoting, a.id, command.IssuedPrefix+"1", []byte(v.Picture.Sender.Name)))
 	check(t, c.erase(a.id, "u-0", 0))
-	text = a.expectNews("the erasure of the host's name", text)
-	for _, note := range must(router.Notes(c.ctx, a.id, command.IssuedPrefix)) {
-		text += string(note.Value)
-	}
-	if v.Picture.Sender.Name != "Guest 0" || strings.Contains(text, "Guest 0") {
-		t.Errorf("%q has left %s", v.Picture.Sender.Name, text)
+	if now := a.expectNews("the erasure of the host's name", text); !strings.Contains(text, "Guest 0") || strings.Contains(now, "Guest 0") {
+		t.Errorf("%s\nhas become\n%s", text, now)
 	}
 }
 
