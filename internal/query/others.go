@@ -62,8 +62,8 @@ type others struct {
 	noFinalYet bool
 
 	read map[relayvote.Want][]relayvote.Tally
-	// surveyed has the wants for which the ticket's own room is read too.
-	surveyed []relayvote.Want
+	// fetched has the wants that were read, in order, and surveyed those for which the ticket's own room is read too.
+	fetched, surveyed []relayvote.Want
 	// open has the relays whose watermarks have not passed, and gap says why some rooms were not read.
 	open []string
 	gap  error
@@ -131,13 +131,18 @@ func consult[T any](o *others, questions []relayvote.Question, answer judge[T], 
 }
 
 func (o *others) fetch(questions []relayvote.Question, wantOf func(relayvote.Question) relayvote.Want) error {
-	q := VotesQuestion{Passive: o.passive, Incident: o.incident, Whole: o.revised, NoFinalYet: o.noFinalYet}
+	var wants []relayvote.Want
 	for _, question := range questions {
 		want := wantOf(question)
-		if _, known := o.read[want]; !known && question.Relay != "" && want.Seconds.Len() > 0 && !slices.Contains(q.Wants, want) {
-			q.Wants = append(q.Wants, want)
+		if _, known := o.read[want]; !known && question.Relay != "" && want.Seconds.Len() > 0 && !slices.Contains(wants, want) {
+			wants = append(wants, want)
 		}
 	}
+	return o.fetchWants(wants)
+}
+
+func (o *others) fetchWants(wants []relayvote.Want) error {
+	q := VotesQuestion{Wants: wants, Passive: o.passive, Incident: o.incident, Whole: o.revised, NoFinalYet: o.noFinalYet}
 	if len(q.Wants) == 0 || o.relays == nil {
 		return nil
 	}
@@ -169,7 +174,7 @@ func (o *others) fetch(questions []relayvote.Question, wantOf func(relayvote.Que
 		if !slices.Contains(o.surveyed, want) {
 			evidence.Tallies = slices.DeleteFunc(evidence.Tallies, func(t relayvote.Tally) bool { return t.Room == own })
 		}
-		o.read[want] = evidence.Tallies
+		o.read[want], o.fetched = evidence.Tallies, append(o.fetched, want)
 		if relay := cmp.Or(want.About, want.Relay); (mayBeOpen || evidence.Watermark < o.reads.To) && !slices.Contains(o.open, relay) {
 			o.open = append(o.open, relay)
 		}

@@ -5,8 +5,10 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+	"time"
 
 	"example.com/freezeframe/internal/diagnosis/incident"
+	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
@@ -14,7 +16,7 @@ import (
 
 // A question that is asked again is not judged again while nothing that its verdict read has changed. Such a repeat takes one round
 // that reads no report. That round is as new as any ticket's. It gives the status, and the lanes' stamp of all that the verdict may have
-// read of the room. The incidents that it looked up are looked up again. A verdict that read anything else is not kept.
+// read of the room. The votes and incidents that it read are fetched again, and compared. A verdict that read anything else is not kept.
 //
 // While a crowd's stragglers still report on a time, a stamp would be taken in vain. So a question gets one only once it
 // has been heard before, and its room has closed or its coverage has stood still. journal/asking-again.md has the figures.
@@ -51,7 +53,33 @@ type precedent struct {
 	stamp   scan.Stamp
 	closed  bool
 	madeAt  int64
+	votes   votesRead
 	lookUps []incidentLookUp
+}
+
+// votesRead is what a hearing has read of other rooms, with a hash for each want.
+type votesRead struct {
+	wants, surveyed []relayvote.Want
+	hashes          []uint64
+}
+
+func (o *others) votesRead() votesRead {
+	read := votesRead{wants: o.fetched, surveyed: o.surveyed}
+	for _, want := range o.fetched {
+		read.hashes = append(read.hashes, hashOf(o.read[want]))
+	}
+	return read
+}
+
+// isPlain reports whether the votes were all in reach, and no late or erased ones bear on the verdict.
+func (o *others) isPlain() bool {
+	return o.gap == nil && o.late+o.erased == 0 && !o.inPieces && !o.asFirstClosed
+}
+
+// readsAgain fetches the same votes, and reports whether they are unchanged. That also finds out which relays are still open.
+func (o *others) readsAgain(earlier votesRead) bool {
+	o.surveyed = earlier.surveyed
+	return o.fetchWants(earlier.wants) == nil && o.isPlain() && slices.Equal(o.votesRead().hashes, earlier.hashes)
 }
 
 type incidentLookUp struct {
@@ -64,7 +92,7 @@ func (p *precedent) bytes() int {
 	const entryBytes, personBytes, verdictBytes, itemBytes, incidentBytes = 640, 48, 8 << 10, 128, 2 << 10
 	n := entryBytes + personBytes*len(p.people)
 	if v := p.verdict; v != nil {
-		n += verdictBytes + itemBytes*(len(v.Witnesses)+len(v.OtherEpisodes))
+		n += verdictBytes + itemBytes*(len(v.Witnesses)+len(v.OtherEpisodes)+len(p.votes.wants))
 		if v.Picture != nil {
 			n += itemBytes * len(v.Picture.Relays)
 		}
@@ -96,10 +124,16 @@ func (d *Service) repeat(ctx context.Context, s *subject) (*verdict.Verdict, err
 	}
 	h := &hearing{subject: s, first: &opening{Answer: answer, span: s.span}}
 	sameRoom := answer.Stamp == p.stamp && answer.Stamped() && h.closed() == p.closed && checkKept(answer, s.reads()) == nil
-	if !sameRoom || !d.findsAgain(ctx, p.lookUps) {
-		return nil, nil
+	// A hearing can do without votes or incidents that are out of reach, but needs most of the time to find that out.
+	if deadline, has := ctx.Deadline(); has {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/4)
+		defer cancel()
 	}
 	h.others = d.othersOf(ctx, h)
+	if !sameRoom || !h.others.readsAgain(p.votes) || !d.findsAgain(ctx, p.lookUps) {
+		return nil, nil
+	}
 	v := withOwnReading(p.verdict)
 	v.Watermark = d.shownWatermark(answer.Watermark, s.reads().To)
 	h.setStatus(v)
@@ -134,11 +168,12 @@ func (d *Service) leavePrecedent(h *hearing, v *verdict.Verdict, opt Options) {
 	p := &precedent{people: people, reports: h.first.Coverage.Reports, closed: h.closed(), madeAt: now}
 	// The words for a span depend on the time until it is well over.
 	over := h.closed() || now >= h.reads().To
-	onlyStamped := !read.unstamped && len(h.others.read) == 0 && h.first.Resting == 0
+	onlyStamped := !read.unstamped && h.others.isPlain() && h.first.Resting == 0
 	standsStill := h.closed() || h.precedent != nil && h.precedent.reports == p.reports
 	p.atRest = over && onlyStamped && standsStill
 	if p.atRest && h.first.Stamped() && h.stamp != nil && containsAll(h.stamp.People, people) {
-		p.people, p.verdict, p.stamp, p.lookUps = h.stamp.People, withOwnReading(v), h.first.Stamp, read.lookUps
+		p.people, p.verdict, p.stamp = h.stamp.People, withOwnReading(v), h.first.Stamp
+		p.votes, p.lookUps = h.others.votesRead(), read.lookUps
 	}
 	d.precedents.Put(repeatKeyOf(h.subject, opt), p, p.bytes())
 }

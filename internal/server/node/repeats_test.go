@@ -18,7 +18,7 @@ import (
 	"example.com/freezeframe/report"
 )
 
-// asker asks one ticket again and again. It gives the service a room that is judged alone, and incidents of the test's own.
+// asker asks one ticket again and again. It gives the service the cluster's rooms and votes, and incidents of the test's own.
 type asker struct {
 	*cluster
 	call
@@ -30,6 +30,10 @@ type asker struct {
 func (a *asker) Open(ctx context.Context, id string) (query.Room, error) {
 	room, err := a.nodes[0].Router.Open(ctx, id)
 	return countedRoom{room, &a.readings}, err
+}
+
+func (a *asker) Votes(ctx context.Context, q *query.VotesQuestion) (*query.Votes, error) {
+	return patientVotes{a.nodes[0].Router}.Votes(ctx, q)
 }
 
 func (a *asker) IncidentsAt(context.Context, incident.Subject, clock.Span) ([]incident.Incident, error) {
@@ -73,15 +77,13 @@ func (a *asker) expectNews(after, before string) (text string) {
 	if _, want := a.askOf(query.New(a, time.Now)); text != want || text == before {
 		a.t.Fatalf("after %s the verdict is\n%s\nand not\n%s\nIt was\n%s", after, text, want, before)
 	}
-	for range 4 {
+	a.eventually("after "+after+" a ticket reads no reports", func() bool {
 		a.readings.Store(0)
 		if _, again := a.askOf(a.service); again != text {
 			a.t.Fatalf("after %s the verdict goes from\n%s\nto\n%s", after, text, again)
 		}
-	}
-	if n := a.readings.Load(); n > 0 {
-		a.t.Fatalf("after %s the fifth ticket still read reports %d times: %s", after, n, text)
-	}
+		return a.readings.Load() == 0
+	})
 	return text
 }
 
@@ -152,4 +154,24 @@ func TestARepeatIsNotTakenFromARoomThatWasErased(t *testing.T) {
 	c.hold(a.call)
 	c.eventually("it is closed", func() bool { v, err := c.ticket(a.call); return err == nil && v.Status != verdict.Provisional })
 	a.expectNews("as many other reports have been loaded", text)
+}
+
+func TestARepeatFollowsTheOtherRoomsThatItsVerdictRead(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, node.Config{Lateness: time.Hour})
+	a := &asker{cluster: c, call: call{id: "pair", relay: "fra-1", opened: time.Now().Add(-10 * time.Minute).UnixMilli(), people: 2, hit: true}}
+	a.service = query.New(a, time.Now)
+	c.hold(a.call)
+	alone := c.finalOn(a.call)
+	a.expectNews("the call", "")
+
+	for _, id := range []string{"second", "third", "fourth"} {
+		other := a.call
+		other.id = id
+		c.hold(other)
+	}
+	v, text := a.askOf(a.service)
+	if _, want := a.askOf(query.New(a, time.Now)); text != want || v.Digest == alone.Digest {
+		t.Errorf("with other rooms the verdict is\n%s\nand not\n%s", text, want)
+	}
 }
