@@ -103,6 +103,9 @@ func (c *conductor) checkDigests(ctx context.Context, room *mix.Room, asked []*t
 	if err != nil {
 		return err
 	}
+	if c.tooLarge(room) {
+		c.say("the room has been made again")
+	}
 	for i, t := range again {
 		want, err := whole.Verdict(ctx, room.ID, t.Participant, clock.Span{From: t.From, To: t.To}, query.Options{})
 		if err != nil {

@@ -39,6 +39,8 @@ type Options struct {
 	Profiles string
 	// away is the time for which a process of the cluster is killed or paused, if one is.
 	away world.Span
+	// ownCluster says that it has no rooms but this run's.
+	ownCluster bool
 }
 
 // conductor runs everything of a part but its participants.

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"io"
+	"strings"
 	"time"
 
 	"example.com/freezeframe/internal/apiclient"
@@ -24,6 +25,10 @@ type reportID struct {
 // oracle returns a query service on the room as the simulator makes it again, and on the cluster's export of other rooms' evidence.
 // If punctual is set it leaves out what the cluster saved late, and so judges as a verdict did while it was final.
 func (c *conductor) oracle(ctx context.Context, room *mix.Room, until int64, punctual bool) (*query.Service, error) {
+	// To find the evidence a node reads all the room's reports, which in a storm takes minutes. A room that is alone has none.
+	if alone := c.ownCluster && room.Size == c.plan.Participants; alone && !punctual {
+		return rebuild(ctx, room, until, strings.NewReader(""), false)
+	}
 	span, evidence := clock.Always, apiclient.OnlyEvidence
 	if until != span.To {
 		span = clock.Span{From: room.Open.From - readsAfter, To: until}

@@ -49,7 +49,8 @@ func (c *conductor) noteWrong(t *ticket, answer truth.Truth) {
 	}
 	c.count(func() {
 		if len(c.wrong) < wrongShown {
-			c.say("wrong: room %s, %s, from %d to %d: %+v, not %+v", t.room, t.participant, t.drawn.From-c.plan.Start, t.drawn.To-c.plan.Start, w.Verdict.Blame, w.Truth.Blame)
+			c.say("wrong: room %s, %s, from %d to %d: %+v by rule %s, not %+v",
+				t.room, t.participant, t.drawn.From-c.plan.Start, t.drawn.To-c.plan.Start, w.Verdict.Blame, w.Verdict.Rule, w.Truth.Blame)
 		}
 		if len(c.wrong) < wrongKept {
 			c.wrong = append(c.wrong, w)
