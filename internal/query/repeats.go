@@ -44,9 +44,9 @@ func repeatKeyOf(s *subject, opt Options) repeatKey {
 type precedent struct {
 	// people are those whose reports it read, in order.
 	people []string
-	// reports is its coverage, and atRest says that a stamp is worth taking.
-	reports int
-	atRest  bool
+	// reports and missing are of its coverage. atRest says that a stamp is worth taking.
+	reports, missing int
+	atRest           bool
 
 	// verdict has no status yet. It is nil, like the rest, unless it can be given again.
 	verdict *verdict.Verdict
@@ -123,7 +123,12 @@ func (d *Service) repeat(ctx context.Context, s *subject) (*verdict.Verdict, err
 		return nil, err
 	}
 	h := &hearing{subject: s, first: &opening{Answer: answer, span: s.span}}
-	sameRoom := answer.Stamp == p.stamp && answer.Stamped() && h.closed() == p.closed && checkKept(answer, s.reads()) == nil
+	sameReports := answer.Stamped() && answer.Stamp == p.stamp && checkKept(answer, s.reads()) == nil
+	// The observations heed these two, which no stamp covers.
+	sameDebts := h.closed() == p.closed && answer.Coverage.Missing == p.missing
+	if !sameReports || !sameDebts {
+		return nil, nil
+	}
 	// A hearing can do without votes or incidents that are out of reach, but needs most of the time to find that out.
 	if deadline, has := ctx.Deadline(); has {
 		var cancel context.CancelFunc
@@ -131,7 +136,7 @@ func (d *Service) repeat(ctx context.Context, s *subject) (*verdict.Verdict, err
 		defer cancel()
 	}
 	h.others = d.othersOf(ctx, h)
-	if !sameRoom || !h.others.readsAgain(p.votes) || !d.findsAgain(ctx, p.lookUps) {
+	if !h.others.readsAgain(p.votes) || !d.findsAgain(ctx, p.lookUps) {
 		return nil, nil
 	}
 	v := withOwnReading(p.verdict)
@@ -165,7 +170,8 @@ func (d *Service) leavePrecedent(h *hearing, v *verdict.Verdict, opt Options) {
 		return
 	}
 	now := d.now().UnixMilli()
-	p := &precedent{people: people, reports: h.first.Coverage.Reports, closed: h.closed(), madeAt: now}
+	covered := &h.first.Coverage
+	p := &precedent{people: people, reports: covered.Reports, missing: covered.Missing, closed: h.closed(), madeAt: now}
 	// The words for a span depend on the time until it is well over.
 	over := h.closed() || now >= h.reads().To
 	onlyStamped := !read.unstamped && h.others.isPlain() && h.first.Resting == 0
