@@ -8,10 +8,10 @@ import (
 )
 
 // shardsANode is how many of a room's shards one node is asked about while other nodes are left out. A round waits for
-// its slowest node, so few are better, until the work matters more: from hugeFrom shards, a room is spread more thinly.
+// its slowest node, so few are better, until the work matters more: from manyFrom shards, a room is spread more thinly.
 func shardsANode(shards int) int {
-	const hugeFrom = 16
-	if shards >= hugeFrom {
+	const manyFrom = 16
+	if shards >= manyFrom {
 		return 2
 	}
 	return 3

@@ -110,7 +110,7 @@ func (b *batches) ask(ctx context.Context, r *round) (*heard, error) {
 	needs := r.needs(r.request.Shards)
 	key := lineKey{room: r.request.ID, home: room.Home, lanes: room.Lanes, retired: room.Retired, kept: len(room.Kept)}
 	key.barrier = slices.ContainsFunc(needs, func(ref shardRef) bool { return ref.After == 0 })
-	key.ticks = loyal(room) && r.request.Questions[0].Coverage != nil
+	key.ticks = huge(room) && r.request.Questions[0].Coverage != nil
 	joined, place := b.join(key, r, needs)
 	if joined == nil {
 		return nil, nil

@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -10,13 +11,13 @@ import (
 )
 
 // A copy that a storm has been asking has the lanes' windows and rasters. Another must first make them, and then keep them up.
-// For a few lanes that is worth it, to get round a node that stalls for a moment. For dozens it takes seconds of CPU, which makes
+// For a small room that is worth it, to get round a node that stalls for a moment. For a crowd it takes seconds of CPU, which makes
 // that node the slow one in turn, until every copy does the work of all three.
 //
-// So a huge room's rounds on all lanes are loyal. They leave a usual copy only if it has failed, is silent or is far behind.
+// So a crowd's rounds on all lanes are loyal. They leave a usual copy only if it has failed, is silent or is far behind.
 
 const (
-	loyalFrom = 32 // lanes
+	hugeFrom = 32 // lanes
 	// loyalLag is how far behind its log a copy may be, and still be waited for.
 	loyalLag = 500 * time.Millisecond
 	// A node that is at work, and yet takes stalledAnswer over a batch, is passed over for stalledFor.
@@ -37,40 +38,53 @@ func (h *health) noteBatch(addr string, took time.Duration) {
 	})
 }
 
-func loyal(room *command.Room) bool { return room.Lanes-room.Retired >= loyalFrom }
+func huge(room *command.Room) bool { return room.Lanes-room.Retired >= hugeFrom }
 
-// cheapAnywhere reports whether a request costs about the same on any copy, and so is hedged in a huge room too.
+// loyal takes a room that has set a panel apart for a crowd, as its number of lanes alone does not say how large they are.
+func loyal(room *command.Room) bool { return huge(room) || batched(room) && len(room.Panel) > 0 }
+
+// cheapAnywhere reports whether a request costs about the same on any copy, and so is hedged in a crowd too.
 // A census reads no windows, and those of a scope's few lanes are kept on every copy, as are the names of a panel.
 func (r *askRequest) cheapAnywhere() bool {
 	return r.Only != nil || r.Questions[0].FindsInPanel() || !slices.ContainsFunc(r.Questions, func(q *scan.Question) bool { return !q.IsCensus() })
 }
 
-// loyalOrder is order for a huge room. Which copy stands in for another does not depend on who answered first, so all processes agree.
+// loyalOrder is order for a crowd. Which copy stands in for another does not depend on who answered first, so all processes agree.
 func (p *quorumRead) loyalOrder(ctx context.Context) map[uint32][]string {
 	now, nodes := time.Now(), map[string]nodeHealth{}
 	stalled := func(addr string) bool { return now.Sub(nodes[addr].stalled) < stalledFor }
 	quick := func(addr string) bool { return now.Sub(nodes[addr].strained) > stalledFor }
+	awaitPoll := func(addr string) {
+		if _, met := nodes[addr]; met {
+			return
+		}
+		node := p.router.health.of(addr)
+		nodes[addr] = node
+		// One that has let a poll go unanswered is waited for again once it has been heard.
+		if !node.silent.After(node.heard) && !await(ctx, p.moment.answered(addr), now.Add(hedgeAfter)) {
+			p.router.health.note(addr, func(n *nodeHealth) { n.silent = now })
+		}
+	}
 	able := map[uint32][]string{}
 	for shard := range p.tallies {
+		// While the usual copy is well, a slow node beside it holds up no ticket.
+		if usual := p.usualCopies()[shard]; usual != "" {
+			awaitPoll(usual)
+			able[shard] = p.router.health.notFarBehind(shard, p.replies(shard), func(addr string) bool { return addr == usual && !stalled(addr) })
+		}
+		if len(able[shard]) > 0 {
+			continue
+		}
 		near := p.nearCopies(shard)
 		for _, addr := range near {
-			if _, met := nodes[addr]; met {
-				continue
-			}
-			node := p.router.health.of(addr)
-			nodes[addr] = node
-			// One that has let a poll go unanswered is waited for again once it has been heard.
-			if !node.silent.After(node.heard) && !await(ctx, p.moment.answered(addr), now.Add(hedgeAfter)) {
-				p.router.health.note(addr, func(n *nodeHealth) { n.silent = now })
-			}
+			awaitPoll(addr)
 		}
 		eligible := func(addr string) bool {
 			return slices.Contains(near, addr) && (!stalled(addr) || !slices.ContainsFunc(near, quick))
 		}
-		if addrs := p.router.health.notFarBehind(shard, p.replies(shard), eligible); len(addrs) > 0 {
-			able[shard] = addrs
-		}
+		able[shard] = p.router.health.notFarBehind(shard, p.replies(shard), eligible)
 	}
+	maps.DeleteFunc(able, func(_ uint32, addrs []string) bool { return len(addrs) == 0 })
 	order := make(map[uint32][]string, len(p.tallies))
 	if len(able) < len(p.tallies) {
 		order = p.order()

@@ -8,6 +8,7 @@ import (
 	"example.com/freezeframe/internal/cluster/multiraft"
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/rpc"
+	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lane/window"
@@ -86,4 +87,28 @@ func TestAHugeRoomHedgesOnlyTheRoundsThatACopyNeedNotPrepareFor(t *testing.T) {
 			t.Errorf("%s is hedged: %v", name, hedged)
 		}
 	}
+}
+
+func TestAKeynoteIsLoyalAndWaitsForNoNodeThatItDoesNotRead(t *testing.T) {
+	if keynote, split := (command.Room{Lanes: 5, Panel: []int{1}}), (command.Room{Lanes: 5}); !loyal(&keynote) || loyal(&split) {
+		t.Error("it is not the crowd that makes a room of five lanes loyal")
+	}
+	copies := ring(3, 3)
+	usual := usualCopies(copies)
+	slow := promote(copies[0], usual[0])[1]
+	bubble.Test(t, func(t *testing.T) {
+		r := &Router{peers: new(rpc.Client)}
+		r.moments = newMoments(func(shard uint32) []string { return copies[shard] }, func(addr string) (map[uint32]multiraft.Known, error) {
+			if addr == slow {
+				time.Sleep(hedgeAfter / 2)
+			}
+			k := multiraft.Known{Self: placement.ReplicaID(addr[len(addr)-1]), Voters: 3, Index: 1000, Applied: 1000}
+			return map[uint32]multiraft.Known{0: k, 1: k, 2: k}, nil
+		})
+		began := time.Now()
+		if order := r.readQuorum(t.Context(), firstShards(3)).loyalOrder(t.Context()); order[2][0] != usual[2] || time.Since(began) > 0 {
+			t.Errorf("the order is %v after %v, and the usual copies are %v", order, time.Since(began), usual)
+		}
+		time.Sleep(hedgeAfter)
+	})
 }
