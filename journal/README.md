@@ -99,6 +99,8 @@ Their figures cannot be measured again on the very same code.
 - [ticket-tail](ticket-tail.md): What made the slowest tickets slow at the peak.
 - [ticket-shapes](ticket-shapes.md): What tickets cost in galleries, under reused ids and on old keynotes.
 - [storm-on-a-million](storm-on-a-million.md): What a storm of tickets costs in a room of a million.
+- [asking-again](asking-again.md): A storm's polls seldom have unchanged inputs. Those that do are not judged again.
+- [holding-tickets](holding-tickets.md): A ticket is held until its verdict changes, or briefly for its person's gathered reports.
 - [reading-recordings](reading-recordings.md): How `diagnose` reads a large recording quickly.
 
 ## Reading a ticket's text
