@@ -133,7 +133,7 @@ func TestTheDeskIsKilledAsItsNotesAreWritten(t *testing.T) {
 			close(killed)
 			// These two come while the desk is down.
 			billing := h.File(desktest.Ticket{Customer: tokyo, Subject: "Invoice", Body: "I was charged twice at " + r.frozeAt(time.FixedZone("", 9*3600))})
-			untimed := h.File(desktest.Ticket{Customer: tokyo, Body: "My video keeps freezing."})
+			untimed := h.File(desktest.Ticket{Customer: tokyo, Body: "My video froze the other day."})
 			h.start()
 			h.deliver(timed)
 			if note := h.awaitNotes(untimed, 1)[0].HTML; !strings.Contains(note, "Their recent episodes") || !strings.Contains(note, "room=7731") {
