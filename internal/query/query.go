@@ -43,7 +43,6 @@ type Service struct {
 	now       func() time.Time
 	// stages has, by room, the senders whose reports recent tickets needed.
 	stages    *lru.Cache[string, []string]
-	listings  *lru.Cache[string, listingGuess]
 	timelines sharing[timelineKey, timeline.Timeline]
 	counts    countMemo
 	// crowded has the rooms in which the last search for a crowd of namesakes has found one.
@@ -53,12 +52,11 @@ type Service struct {
 // New returns a query service. Now is what "yesterday" and "5 minutes ago" count from.
 func New(rooms Rooms, now func() time.Time) *Service {
 	stages, _ := lru.New[string, []string](stagedRooms) // fails only for a size of zero
-	listings, _ := lru.New[string, listingGuess](stagedRooms)
 	crowded, _ := lru.New[string, struct{}](stagedRooms)
 	relays, _ := rooms.(Relays)
 	incidents, _ := rooms.(Incidents)
 	cohorts, _ := rooms.(Cohorts)
-	return &Service{rooms: rooms, cohorts: cohorts, relays: relays, incidents: incidents, now: now, stages: stages, listings: listings, crowded: crowded}
+	return &Service{rooms: rooms, cohorts: cohorts, relays: relays, incidents: incidents, now: now, stages: stages, crowded: crowded}
 }
 
 // Options adjust a verdict.

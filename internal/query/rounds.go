@@ -153,9 +153,6 @@ func (d *Service) roomFor(ctx context.Context, h *hearing) rules.Room {
 	room := foreseen{people: h.first.people, ends: rules.Reads(h.span), accounts: h.first.Accounts, rounds: func(q *scan.Question) (*scan.Answer, error) {
 		return h.ask(ctx, q)
 	}}
-	if h.first.Lanes-h.first.Resting >= guessedFrom {
-		room.rounds = d.listing(h.id, room.rounds)
-	}
 	var asked rules.Room = room
 	if h.first.Lanes > 1 {
 		asked = staging{room, func(senders []string) { d.noteStage(h.id, senders) }}

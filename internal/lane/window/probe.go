@@ -113,8 +113,6 @@ type Probe struct {
 	Named []string
 	// Witnesses is how many witnesses to list.
 	Witnesses int
-	// ListUpTo, if set, is the last session id that may be among them.
-	ListUpTo string `cbor:",omitempty"`
 	// Roll, if set, makes it a RollCall on these ticks.
 	Roll Ticks `cbor:",omitempty"`
 }

@@ -17,7 +17,7 @@ type asking struct {
 	roster *roster.Roster
 	answer *ProbeAnswer
 	done   bool
-	// bar, if set, is the session of the last witness on other lanes' full list, or else the probe's ListUpTo.
+	// bar, if set, is the session of the last witness on other lanes' full list.
 	bar string
 	// place is where the probe's raster is or would be. Paged says that the query reads all of its page, so that one can be made.
 	place *place
