@@ -96,9 +96,12 @@ Their figures cannot be measured again on the very same code.
 - [reads-without-a-leader](reads-without-a-leader.md): A ticket reads from any two copies, without the leader.
 - [owners-of-votes](owners-of-votes.md): A ticket asks the owner of a relay's votes, and not every shard.
 - [ticket-cpu](ticket-cpu.md): Where a ticket's CPU goes.
+- [ticket-path](ticket-path.md): A first round finds the lanes that the later ones need, and what a ticket costs on its way there.
 - [ticket-tail](ticket-tail.md): What made the slowest tickets slow at the peak.
 - [ticket-shapes](ticket-shapes.md): What tickets cost in galleries, under reused ids and on old keynotes.
 - [storm-on-a-million](storm-on-a-million.md): What a storm of tickets costs in a room of a million.
+- [asking-again](asking-again.md): A storm's polls seldom have unchanged inputs. Those that do are not judged again.
+- [holding-tickets](holding-tickets.md): A ticket is held until its verdict changes, or briefly for its person's gathered reports.
 - [reading-recordings](reading-recordings.md): How `diagnose` reads a large recording quickly.
 
 ## Reading a ticket's text
