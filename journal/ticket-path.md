@@ -57,7 +57,7 @@ The request of a call within a process is still encoded. A lane keeps parts of a
 
 ## Namesakes
 
-On a million, finding the person was 45% of the gateways' CPU for tickets. It took 5 µs for each namesake, spread over reading, sorting, encoding and judging them, and no part was over a quarter.
+On a million, finding the person was 45% of the gateways' CPU for tickets. It took 5 µs for each namesake, spread over reading, sorting, encoding and judging them, and no part was much over a quarter.
 Listing only the first few of each lane had been [a bug](bugs/namesakes-by-lanes.md), as the lanes then decided who was offered. The panel's hash gives a sample that they do not decide, and it lies on one shard.
 So 8 picked bearers of a ticket's whole name are a crowd, in any room and in `diagnose` too. The price is that the question back no longer has their exact number. A first name alone still takes the long way, 70 ms on a million.
 
@@ -82,12 +82,12 @@ The guess of where a list of witnesses ends is gone, as only a room with a panel
 | --- | --- |
 | batched rounds | They are the census, and a room of up to 65,536 still probes every lane |
 | loyal rounds | See above |
-| the storm's counts of sealed reports | Every ticket counts every lane's. On 63 lanes, the three questions in five that had them took 0.43 s, and the other two 0.57 s |
+| the storm's counts of sealed reports | Every ticket counts every lane's. On 63 lanes, the roughly three questions in five that had them took 0.43 s, and the other two 0.57 s |
 | each shard's index of names | A rare name must be sought among everybody |
 | passing tickets to three judges | Otherwise each gateway would take its own census of all nodes |
 
 | not built | why |
 | --- | --- |
 | hearing all of a keynote's tickets on the one node that has its lanes | It would save about 1 ms a call, and leave a storm one machine's spare cores in place of three |
-| keeping the senders' reports unpacked at the gateway | The rules unpack them only around a loss, which was under a third of the unpacking |
+| keeping the senders' reports unpacked at the gateway | The rules unpack them only around a loss, which was at most half of the unpacking, or 0.3 ms a call |
 | only the notable relays and a total for the rest | Some rules discount an outcome by its own counts, so a total would change findings. With 670 relays this is about 1.4 ms a ticket, and the largest part that is left |
