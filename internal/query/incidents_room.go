@@ -67,7 +67,7 @@ func (q *inquest) sharedIn(ctx context.Context, c incident.Case) ([]verdict.Shar
 	if err != nil {
 		return nil, nil, clock.Span{}, err
 	}
-	heard, room, err := q.hearJury(ctx, h)
+	heard, used, err := q.hearJury(ctx, h)
 	if err := q.forgive(err); err != nil {
 		return nil, nil, clock.Span{}, err
 	}
@@ -81,7 +81,7 @@ func (q *inquest) sharedIn(ctx context.Context, c incident.Case) ([]verdict.Shar
 		}
 	}
 	found := rules.FaultsIn(heard)
-	return found.Episodes(), room, h.span, nil
+	return found.Episodes(), roomOf(ctx, used), h.span, nil
 }
 
 // roomParts returns those of the faults in a room's slice that are wanted.

@@ -46,6 +46,7 @@ type Service struct {
 	listings  *lru.Cache[string, listingGuess]
 	timelines sharing[timelineKey, timeline.Timeline]
 	counts    countMemo
+	juries    *Juries // may be nil
 }
 
 // New returns a query service. Now is what "yesterday" and "5 minutes ago" count from.

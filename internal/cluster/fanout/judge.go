@@ -55,7 +55,7 @@ func (r *Router) judge(ctx context.Context, request judgeRequest) (j query.Judge
 
 // ServeJudgements answers other nodes' JudgeCase.
 func (r *Router) ServeJudgements(on *rpc.Server, gate Gate) {
-	memory := query.NewMemory(query.DefaultMemory)
+	memory, juries := query.NewMemory(query.DefaultMemory), new(query.Juries)
 	on.Handle(judgeMethod, answering(gate, func(ctx context.Context, request *judgeRequest) (query.Judgement, error) {
 		ctx, repay := memory.Lend(ctx)
 		defer repay()
@@ -67,6 +67,7 @@ func (r *Router) ServeJudgements(on *rpc.Server, gate Gate) {
 			ctx = r.AsOfNow(ctx)
 		}
 		service := query.New(r, func() time.Time { return time.UnixMilli(request.Now) })
+		service.ShareJuries(juries)
 		if request.Estimate {
 			return service.EstimateCase(ctx, request.Case, request.MayClose)
 		}

@@ -16,6 +16,7 @@ import (
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/lane/votes"
 	"example.com/freezeframe/internal/lane/watermark"
+	"example.com/freezeframe/internal/lib/cpubudget"
 	"example.com/freezeframe/internal/lib/sleep"
 	"example.com/freezeframe/internal/query"
 )
@@ -129,7 +130,7 @@ func (m *monitor) round(ctx context.Context) {
 	cancel()
 	m.cases.strained = time.Since(began) > slowPulse+m.travel
 	m.cases.allAnswer = !slices.Contains(pulses, nil)
-	m.cases.overloaded = m.Overloaded != nil && m.Overloaded()
+	m.cases.overloaded = m.Overloaded != nil && m.Overloaded() || cpubudget.ReportsAreBehind()
 	relays := shard.SumRelays(pulses)
 
 	reviews, start := make([]command.Review, len(pulses)), m.toStart(relays, len(pulses))
