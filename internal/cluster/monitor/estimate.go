@@ -15,7 +15,7 @@ func (o *openCase) prepare(r *result) {
 		return
 	}
 	incomplete := o.last.adjourned || o.last.TooLarge
-	r.mayEstimate, r.before = !o.last.Closed && !incomplete, o.last.Incidents
+	r.mayEstimate, r.before, r.checked = !o.last.Closed && !incomplete, o.last.Incidents, o.last.checked
 }
 
 // judgeOrEstimate follows a large room's case on its panel. Everybody is counted as an incident ends, and as the case closes.
@@ -25,10 +25,16 @@ func (d *docket) judgeOrEstimate(ctx context.Context, r *result) (query.Judgemen
 		if err != nil || !j.Estimated {
 			return j, err
 		}
-		if followed, enough := incident.Followed(r.before, j.Incidents); enough && !j.Closed {
+		followed, enough := incident.Followed(r.before, j.Incidents)
+		// Where everybody has once said otherwise than the panel, they would do so each time.
+		if !enough && !anyLasts(r.before) && incident.OverAlike(r.checked, j.Incidents) {
+			followed, enough = r.before, true
+		}
+		if enough && !j.Closed {
 			j.Incidents = followed
 			return j, nil
 		}
+		r.checked = j.Incidents
 	}
 	return d.Judge(ctx, r.of.Case, r.mayClose)
 }

@@ -19,6 +19,9 @@ func TestEverybodyIsCountedAsAnIncidentEndsAndAsItsCaseCloses(t *testing.T) {
 		Estimate: func(context.Context, incident.Case, bool) (query.Judgement, error) {
 			estimate := truth.Incidents[0]
 			estimate.MarkEstimated()
+			if estimate.End != 0 {
+				estimate.End += 2 * incident.LullMs // so the panel never agrees
+			}
 			return query.Judgement{Incidents: []incident.Incident{estimate}, Closed: truth.Closed, Estimated: true}, nil
 		},
 	}})

@@ -30,7 +30,7 @@ func TestAnEstimateOnlyOpensAndFollows(t *testing.T) {
 		"it ends":                        {list{open}, list{estimated("anna", 1000, 9000)}, nil, false},
 		"it was over before it was seen": {nil, list{estimated("anna", 1000, 9000)}, nil, false},
 		"it would be withdrawn":          {list{open}, nil, nil, false},
-		"it would get another id":        {list{open}, list{estimated("anna", 6000, 0)}, nil, false},
+		"it keeps its id":                {list{open}, list{estimated("anna", 6000, 0)}, list{open}, true},
 		"an ended one keeps its counts":  {list{ended}, list{estimated("anna", 1200, 9500)}, list{ended}, true},
 		"also if the panel misses it":    {list{ended}, nil, list{ended}, true},
 		"it would resume":                {list{ended}, list{open}, nil, false},
