@@ -16,6 +16,7 @@ import (
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/ttlcache"
 	"example.com/freezeframe/report"
 )
 
@@ -42,11 +43,12 @@ type Service struct {
 	cohorts   Cohorts   // likewise
 	now       func() time.Time
 	// stages has, by room, the senders whose reports recent tickets needed.
-	stages    *lru.Cache[string, []string]
-	listings  *lru.Cache[string, listingGuess]
-	timelines sharing[timelineKey, timeline.Timeline]
-	counts    countMemo
-	juries    *Juries // may be nil
+	stages     *lru.Cache[string, []string]
+	listings   *lru.Cache[string, listingGuess]
+	timelines  sharing[timelineKey, timeline.Timeline]
+	counts     countMemo
+	precedents *ttlcache.Cache[repeatKey, *precedent]
+	juries     *Juries // may be nil
 	// crowded has the rooms in which the last search for a crowd of namesakes has found one.
 	crowded *lru.Cache[string, struct{}]
 }
@@ -57,9 +59,15 @@ func New(rooms Rooms, now func() time.Time) *Service {
 	listings, _ := lru.New[string, listingGuess](stagedRooms)
 	crowded, _ := lru.New[string, struct{}](stagedRooms)
 	relays, _ := rooms.(Relays)
-	incidents, _ := rooms.(Incidents)
+	incidents, has := rooms.(Incidents)
+	if has {
+		incidents = notingIncidents{incidents}
+	}
 	cohorts, _ := rooms.(Cohorts)
-	return &Service{rooms: rooms, cohorts: cohorts, relays: relays, incidents: incidents, now: now, stages: stages, listings: listings, crowded: crowded}
+	return &Service{
+		rooms: rooms, cohorts: cohorts, relays: relays, incidents: incidents, now: now,
+		stages: stages, listings: listings, crowded: crowded, precedents: ttlcache.New[repeatKey, *precedent](keptRepeatBytes),
+	}
 }
 
 // Options adjust a verdict.

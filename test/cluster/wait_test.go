@@ -53,13 +53,14 @@ func TestAHeldTicketFollowsItsVerdictAndOutlivesARestart(t *testing.T) {
 	}
 
 	answer = r.hold(c.Edges[0].URL, first.Digest)
-	r.send(anna, freezeAt, roomSeconds-1)
+	const pastTheSpan = freezeAt + 25 // and short of what the watermark has to pass
+	r.send(anna, freezeAt, pastTheSpan)
 	if v := answer(); v.Side != verdict.Viewer || v.Status != verdict.Provisional {
-		t.Errorf("with all but her last report: %s", v.Sentence)
+		t.Errorf("with her reports on the span: %s", v.Sentence)
 	}
 
 	answer = r.hold(c.Edges[0].URL, "")
-	r.send(anna, roomSeconds-1, roomSeconds)
+	r.send(anna, pastTheSpan, roomSeconds)
 	final := answer()
 	if final.Status != verdict.Final {
 		t.Errorf("with all: %s", final.Sentence)
