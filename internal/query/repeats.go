@@ -176,7 +176,7 @@ func (d *Service) leavePrecedent(h *hearing, v *verdict.Verdict, opt Options) {
 	over := h.closed() || now >= h.reads().To
 	onlyStamped := !read.unstamped && h.others.isPlain() && h.first.Resting == 0
 	standsStill := h.closed() || h.precedent != nil && h.precedent.reports == p.reports
-	p.atRest = over && onlyStamped && standsStill
+	p.atRest = over && onlyStamped && standsStill && !h.awaitsEarlierSession()
 	if p.atRest && h.first.Stamped() && h.stamp != nil && containsAll(h.stamp.People, people) {
 		p.people, p.verdict, p.stamp = h.stamp.People, withOwnReading(v), h.first.Stamp
 		p.votes, p.lookUps = h.others.votesRead(), read.lookUps

@@ -88,6 +88,13 @@ func (h *hearing) waiting(culprit string) *verdict.Waiting {
 	return w
 }
 
+// awaitsEarlierSession reports whether the room still waits for a session of the person's that joined before all that the verdict reads.
+func (h *hearing) awaitsEarlierSession() bool {
+	return !h.closed() && slices.ContainsFunc(h.first.Coverage.Named, func(m scan.Member) bool {
+		return m.Participant == h.participant && m.From < h.reads().From
+	})
+}
+
 func (h *hearing) waitingClause(w *verdict.Waiting) string {
 	var parts []string
 	if !h.closed() {
