@@ -127,13 +127,22 @@ func TestASummarySaysWhatItLeavesOutOfALongRoom(t *testing.T) {
 }
 
 // During an upgrade, an edge of release 4.0.0 sends the lanes no accounts of the senders, and no budget.
-func TestALaneAnswersTheTollOfAnEarlierRelease(t *testing.T) {
+// Only those show what a slow encoder cost.
+func TestALaneGivesAnEarlierReleaseNoWrongToll(t *testing.T) {
 	t.Parallel()
-	m := meeting{people: 12, senders: 2, seconds: 100, uplink: map[int]runs{0: {{40, 50}}}, muted: map[int]runs{1: {{60, 75}}}}
-	rooms := m.rooms()
-	earlier := query.New(asIfLarge{rooms, func(q *timeline.TollQuestion) { q.Senders, q.Budget = nil, 0 }}, rooms.End)
-	want, got := orPanic(rooms.Service().Summary(t.Context(), "1", m.span())), orPanic(earlier.Summary(t.Context(), "1", m.span()))
-	if got.Totals != want.Totals || want.LostMs == 0 {
-		t.Errorf("it has %+v, and with the senders' accounts %+v", got.Totals, want.Totals)
+	for name, m := range map[string]meeting{
+		"an uplink and a mute": {people: 12, senders: 2, seconds: 100, uplink: map[int]runs{0: {{40, 50}}}, muted: map[int]runs{1: {{60, 75}}}},
+		"a slow encoder":       {people: 12, senders: 2, seconds: 100, slow: map[int]runs{0: {{40, 60}}}},
+	} {
+		rooms := m.rooms()
+		earlier := query.New(asIfLarge{rooms, func(q *timeline.TollQuestion) { q.Senders, q.Budget = nil, 0 }}, rooms.End)
+		want := orPanic(rooms.Service().Summary(t.Context(), "1", m.span()))
+		got, err := earlier.Summary(t.Context(), "1", m.span())
+		switch {
+		case want.LostMs == 0, err != nil && !apierr.Is(err, apierr.Unavailable):
+			t.Errorf("%s: it gets %v, and with the senders' accounts %+v", name, err, want.Totals)
+		case err == nil && got.Totals != want.Totals:
+			t.Errorf("%s: it has %+v, and with the senders' accounts %+v", name, got.Totals, want.Totals)
+		}
 	}
 }
