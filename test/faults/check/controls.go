@@ -111,7 +111,7 @@ func choices(e *record.Event) iter.Seq[choice] {
 	}
 }
 
-// surrounded is a fleet's rooms, whose controls read the whole run.
+// surrounded is a room or a fleet, whose controls read the whole run.
 type surrounded struct {
 	*offline.Rooms
 	poll   poll
@@ -123,7 +123,7 @@ type surrounded struct {
 
 func (s *surrounded) service() *query.Service { return query.New(s, s.End) }
 
-// Votes replaces the fleet's own totals.
+// Votes replaces their own totals.
 func (s *surrounded) Votes(ctx context.Context, q *query.VotesQuestion) (*query.Votes, error) {
 	votes, err := s.Rooms.Votes(ctx, q)
 	if err != nil {

@@ -140,10 +140,9 @@ func (c *checker) replay(r *room, found func(e *record.Event, fault string)) err
 
 // oracle is the offline desk on what had been acknowledged before a moment.
 type oracle struct {
-	at      int64
-	rooms   *offline.Rooms
-	service *query.Service
-	// poll is nil unless the room is of a fleet, as a room that has its relays to itself depends on no other.
+	at    int64
+	rooms *offline.Rooms
+	// poll gives the controls. Even a room that has its relays to itself reads one, if they look chronic.
 	poll poll
 	// answers has those that read no control.
 	answers map[asked]record.View
@@ -159,11 +158,7 @@ func (h *history) oracleAt(r *room, at int64, parsed map[*made]*report.Report) (
 			return nil, err
 		}
 	}
-	o := &oracle{at: at, rooms: rooms, service: rooms.Service(), answers: map[asked]record.View{}}
-	if r.fleet != "" {
-		o.poll = h.poll
-	}
-	return o, nil
+	return &oracle{at: at, rooms: rooms, poll: h.poll, answers: map[asked]record.View{}}, nil
 }
 
 // addTo adds what had been acknowledged before a moment.
@@ -227,11 +222,8 @@ func (o *oracle) views(e *record.Event, sight sight) iter.Seq2[record.View, erro
 			return
 		}
 		for choice := range choices(e) {
-			around, service := &surrounded{Rooms: o.rooms, poll: o.poll, sight: sight, choice: choice}, o.service
-			if o.poll != nil {
-				service = around.service()
-			}
-			view, err := key.view(service)
+			around := &surrounded{Rooms: o.rooms, poll: o.poll, sight: sight, choice: choice}
+			view, err := key.view(around.service())
 			if err == nil && !around.read {
 				o.answers[key] = view
 			}
