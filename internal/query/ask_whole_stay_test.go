@@ -23,6 +23,7 @@ func TestAComplaintWithNoTimeIsJudgedOnThePersonsOneStay(t *testing.T) {
 		"Bob, room 1, my video froze":               false, // he has two stays
 		"Anna, room 1, my video froze last month":   false,
 		"Anna, room 1, my video froze on Christmas": false,
+		"Anna, room 1, it froze near the end":       false,
 		"Anna, room 1, where is the recording?":     false,
 	} {
 		v, err := rooms.Service().Ask(t.Context(), text, "UTC", query.Options{})

@@ -17,7 +17,9 @@ const sameOccasion = 3 * hour
 func (l *listing) wholeStay(plain bool) []Reading {
 	m := l.text
 	complains := m.complaint() != "" || plain && l.split.Room != ""
-	if l.untimed != noTimeOfDay || !complains || !l.dayIsSure() {
+	// The stay's worst episode need not be the one "near the end".
+	meansAPart := m.find(position, stage) != nil
+	if l.untimed != noTimeOfDay || !complains || meansAPart || !l.dayIsSure() {
 		return nil
 	}
 	meant := clock.Always
