@@ -136,6 +136,26 @@ test("a provisional verdict says who it waits for and updates itself, but its pe
   await shows(colleague.headline(), "Pavel Marek's downlink");
 });
 
+test("a provisional verdict is followed with wait, and no faster at a server that ignores it", async (t) => {
+  await play({ id: "9022", people: [host, { name: "Ida Holm", outage: [50, 58], withheld: [49, 100] }, ...crowd(2)] });
+  const agent = await signedIn(t);
+  const asked: { at: number; params: URLSearchParams }[] = [];
+  await agent.page.route("**/rooms/9022/verdict?*", async (route) => {
+    const url = new URL(route.request().url());
+    asked.push({ at: performance.now(), params: new URLSearchParams(url.search) });
+    url.searchParams.delete("wait");
+    await route.continue({ url: url.href });
+  });
+  const began = performance.now();
+  await agent.ask(`Ida, room 9022, around ${around}`);
+  while (asked.length < 2) await agent.page.waitForResponse("**/rooms/9022/verdict?*");
+  asked.forEach(({ at, params }, earlier) => {
+    assert.equal(params.get("wait"), "10000");
+    assert.match(params.get("since") ?? "", /^[0-9a-f]{32}$/);
+    assert.ok(at - began >= 1900 * (earlier + 1), `request ${earlier + 1} came after ${at - began} ms`);
+  });
+});
+
 test("a revised verdict says how many reports came late, and shows the one that it overturns", async (t) => {
   const room = await play({
     id: "3003",
