@@ -43,6 +43,10 @@ the places of those that may still move, and the registrations of the people who
 - A name can be read from a resting lane, which gives no stamp. Such rooms are not served this way, and nor are verdicts of a panel or those that searched for cohorts.
 - A storm must not pay for stamps that never match. So a question gets its first only when its room has closed, or when two hearings had the same coverage. The first repeat that is served is thus the third or fourth call at one process.
 
+I asked 400 tickets seven times each, at one of three nodes on four busy cores. They were on four minutes of a storm's room of 4,000, whose reports had stopped, and all were provisional.
+The first three times took 9.7, 7.1 and 8.6 ms of CPU a ticket, the fourth 5.1, and the last three 1.3, 1.6 and 3.3. The nodes' idle use is taken off, and varies by more than a millisecond a ticket.
+An earlier build kept no verdict that had read other rooms, which is over a third of these, and its last three took 4.1 to 4.5 ms.
+
 ## The rules
 
 With the lanes' answers on tape, 300 tickets of a storm on 2,500 viewers took 3.7 ms each in the query service. The profile is flat: 15% unpacks reports, 13% is the senders' times, and no other function has over 7%.

@@ -54,3 +54,10 @@ On loopback the reports come within some 30 ms. A real client adds its round tri
 
 Its comparison with `diagnose` took five minutes on 60,000 viewers. I first profiled making the room again, which is two thirds physics, but only 90 core-seconds for each 8,192 viewers.
 The rest was a node: to export the evidence from other rooms, it writes and parses all 50 million reports, only to learn which relays they name. A storm's room is alone by default, so that export is now left out.
+On 4,000 viewers with 1.5 million reports, the room was ready after 11 s in place of 18, in one run each. It has not been timed again at 60,000.
+
+## Refusals
+
+Nothing was changed for them. I had 3,000 callers ask at one edge for 15 s, each again as soon as it had its answer. With an answer taken as 10 ms of CPU, each of the 62,891 refusals cost about 0.3 ms.
+In a second run 1,687 of 57,361 calls took over 2 s, and 1,678 of those began in the first second, as all the callers connected. The edge's own histogram had under 160 such calls in both runs together.
+So that time passes before a request is read, or in the caller, and a ticket's patience does not count it. The kernel could tell how long a request has lain unread, but a node that was paused would then refuse what it can answer.
