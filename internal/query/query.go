@@ -47,6 +47,7 @@ type Service struct {
 	timelines  sharing[timelineKey, timeline.Timeline]
 	counts     countMemo
 	precedents *ttlcache.Cache[repeatKey, *precedent]
+	juries     *Juries // may be nil
 	// crowded has the rooms in which the last search for a crowd of namesakes has found one.
 	crowded *lru.Cache[string, struct{}]
 }
