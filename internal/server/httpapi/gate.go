@@ -223,10 +223,23 @@ func (g *gate) join(room string) (*roomQueue, error) {
 	return q, nil
 }
 
-func (g *gate) queueFor(q *roomQueue) int {
+// isRefusing reports whether the queue has just turned work away.
+func (q *roomQueue) isRefusing() bool {
 	const calmAfter = 500 * time.Millisecond
+	return time.Since(q.refused) < calmAfter
+}
+
+// refuses reports whether some of a room's work has just been turned away.
+func (g *gate) refuses(room string) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	q := g.rooms[room]
+	return q != nil && q.isRefusing()
+}
+
+func (g *gate) queueFor(q *roomQueue) int {
 	queue := g.limit.queue
-	if g.limit.shortQueue > 0 && time.Since(q.refused) < calmAfter {
+	if g.limit.shortQueue > 0 && q.isRefusing() {
 		queue = g.limit.shortQueue
 	}
 	// The queue shrinks faster than the turns, because slow work has less time to spare for it.

@@ -196,15 +196,16 @@ func TestATicketWaitsBrieflyForWhatItsPersonHasGathered(t *testing.T) {
 	const asked = opened + 68_000
 	for name, c := range map[string]struct {
 		// now is when the ticket on the time up to asked comes. The person has reported for the room's first 60 s.
-		now           int64
-		delivers      bool
-		side          string
-		least, atMost time.Duration
+		now               int64
+		delivers, flooded bool
+		side              string
+		least, atMost     time.Duration
 	}{
-		"they come":             {asked + 1000, true, "none", 50 * time.Millisecond, 70 * time.Millisecond},
-		"they do not":           {asked + 1000, false, "inconclusive", 150 * time.Millisecond, 200 * time.Millisecond},
-		"the person is offline": {asked + 5000, false, "inconclusive", 0, 0},
-		"their reports are in":  {opened + 61_000, false, "inconclusive", 0, 0},
+		"they come":             {asked + 1000, true, false, "none", 50 * time.Millisecond, 70 * time.Millisecond},
+		"they do not":           {asked + 1000, false, false, "inconclusive", 150 * time.Millisecond, 200 * time.Millisecond},
+		"the person is offline": {asked + 5000, false, false, "inconclusive", 0, 0},
+		"others are refused":    {asked + 1000, false, true, "inconclusive", 0, 0},
+		"their reports are in":  {opened + 61_000, false, false, "inconclusive", 0, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
@@ -212,6 +213,11 @@ func TestATicketWaitsBrieflyForWhatItsPersonHasGathered(t *testing.T) {
 				b.Now = func() time.Time { return time.UnixMilli(c.now) }
 				b.service = query.New(b.cluster, b.Now)
 				token := b.register("7731", "u-1", "Anna Kowalska")
+				if c.flooded {
+					leave, _ := b.gates.tickets.enter(t.Context(), "7731")
+					defer leave()
+					b.gates.tickets.rooms["7731"].refused = time.Now()
+				}
 				var client sync.WaitGroup
 				defer client.Wait()
 				if c.delivers {
