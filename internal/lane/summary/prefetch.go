@@ -33,7 +33,7 @@ func (s *Set) FetchFor(slots []uint32, plans []*Plan) {
 // FetchSessions asks for the memory that OfSession will need for some sessions, if the list is being built.
 // It follows their chains side by side. For one alone, the processor would wait for memory at every step.
 func (l *Intervals) FetchSessions(slots []uint32) {
-	var few [32]uint32
+	var few [64]uint32
 	chains := few[:0]
 	for _, slot := range slots {
 		if int(slot) < len(l.Newest) && l.Newest[slot] != 0 {

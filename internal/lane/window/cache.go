@@ -34,6 +34,8 @@ type ScanCache struct {
 	pages  *ttlcache.Cache[placeKey, *vettedPage]
 	// leastSessions is the smallest lane that is worth a raster.
 	leastSessions int
+	// keptBytes is what one raster's counts may take. A small cache must still hold a storm's rasters, which are dearer to make again.
+	keptBytes int
 	// now is as of the latest Age.
 	now atomic.Int64
 }
@@ -73,13 +75,14 @@ const (
 
 // NewScanCache returns a cache of about limit bytes.
 func NewScanCache(limit int) *ScanCache {
-	const roomsShare, totalsShare = 32, 4
+	const roomsShare, totalsShare, keptShare = 32, 4, 64
 	return &ScanCache{
 		rooms:         ttlcache.New[string, *room](limit / roomsShare),
 		places:        ttlcache.New[placeKey, *place](limit - 2*(limit/roomsShare) - limit/totalsShare),
 		totals:        ttlcache.New[totalsKey, *summary.Totals](limit / totalsShare),
 		pages:         ttlcache.New[placeKey, *vettedPage](limit / roomsShare),
 		leastSessions: 256,
+		keptBytes:     min(mostKeptBytes, limit/keptShare),
 	}
 }
 
@@ -224,7 +227,7 @@ func (at *place) ask(a *asking, h *holdings, shared *room) (apart senderSet) {
 		at.queries.Store(0)
 		at.tried.Store(true)
 		shared.stormUntil.Store(at.cache.now.Load() + unusedMs)
-		x = newRaster(at.key.page, at.key.apart, &shared.relayNames, a.roster, h)
+		x = newRaster(at.key.page, at.key.apart, &shared.relayNames, a.roster, h, at.cache.keptBytes)
 		if x != nil {
 			state, apart = x.ask(a, h)
 		}

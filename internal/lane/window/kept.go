@@ -18,8 +18,8 @@ import (
 // so most probes find theirs here. Late reports keep changing rows, and each count is mended by the edits since its last use.
 type keptCounts struct {
 	byKey *simplelru.LRU[string, *keptCount]
-	// bytes is the memory of the counts and of the edits.
-	bytes int
+	// bytes is the memory of the counts, and limit the most that they may take.
+	bytes, limit int
 	// edits counts the changes of rows. The latest are logged by the first tick that they concern, so that
 	// the flood of reports on the present does not push out the few that bear on a probe of the past.
 	edits int
@@ -68,7 +68,6 @@ type keptCount struct {
 
 // noteEdit must come before a row changes.
 func (ks *keptCounts) noteEdit(t *table, slot uint32, tick int) {
-	const editBytes = 320
 	log := &ks.logs[tick/logTicks]
 	if log.wantedFrom <= log.lacksBefore {
 		// No count can be mended from this log any more.
@@ -77,13 +76,23 @@ func (ks *keptCounts) noteEdit(t *table, slot uint32, tick int) {
 		return
 	}
 	if log.logged < mostEdits {
-		log.latest, ks.bytes = append(log.latest, edit{number: -1}), ks.bytes+editBytes
+		log.latest = append(log.latest, edit{number: -1})
 	}
 	e := &log.latest[log.logged%mostEdits]
 	log.logged, log.lacksBefore = log.logged+1, max(log.lacksBefore, e.number+1)
 	e.number, e.tick, e.slot = ks.edits, tick, slot
 	t.read(slot, &e.was)
 	ks.edits++
+}
+
+// allBytes has the logs' memory too.
+func (ks *keptCounts) allBytes() int {
+	const editBytes = 320
+	n := ks.bytes
+	for i := range ks.logs {
+		n += editBytes * len(ks.logs[i].latest)
+	}
+	return n
 }
 
 // countFor returns the count of all rows for a judge's probe.
@@ -109,7 +118,7 @@ func (ks *keptCounts) countFor(j *judge, t *table, r *roster.Roster) *keptCount 
 	for i := 0; i*logTicks < t.ticksBefore(j.Ruler.Span.To); i++ {
 		ks.logs[i].wantedFrom = ks.edits + 1
 	}
-	for ks.bytes > mostKeptBytes && ks.byKey.Len() > 1 {
+	for ks.bytes > ks.limit && ks.byKey.Len() > 1 {
 		ks.byKey.RemoveOldest()
 	}
 	return k

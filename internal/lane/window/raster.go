@@ -49,9 +49,9 @@ type source struct {
 	changes int
 }
 
-// newRaster returns nil if the sets name too much. The holdings must be whole.
-func newRaster(p page, apart senderSet, relays *relayNames, r *roster.Roster, h *holdings) *raster {
-	x := &raster{apart: apart}
+// newRaster returns nil if the sets name too much. The holdings must be whole. Its counts may take keptBytes.
+func newRaster(p page, apart senderSet, relays *relayNames, r *roster.Roster, h *holdings, keptBytes int) *raster {
+	x := &raster{apart: apart, kept: keptCounts{limit: keptBytes}}
 	x.reset(newLegend(relays), p)
 	sets, fits := x.mapAll(h.all())
 	if !fits {
@@ -67,7 +67,7 @@ func newRaster(p page, apart senderSet, relays *relayNames, r *roster.Roster, h 
 	draft.reset(x.legend, p)
 	draft.grow(0)
 	x.bySender, draft.bySender = draft.bySender, x.bySender
-	x.addAll(sets, x.noteAlone)
+	x.addAll(sets, x.noteAlone, new(trackLimit))
 	x.bySender, draft.bySender = draft.bySender, x.bySender
 	for i := range x.bySender {
 		x.bySender[i] = draft.bySender[i].inOrder()
@@ -230,7 +230,7 @@ func (x *raster) mayBeOn(m *Moment) (slots []uint32) {
 
 func (x *raster) bytes() int {
 	const fixed, alone, passing, shape = 1024, 24, 40, 8
-	n := fixed + x.legend.bytes() + x.table.bytes() + x.kept.bytes + cap(x.stale) + alone*cap(x.alone) + 2*passing*cap(x.passing)
+	n := fixed + x.legend.bytes() + x.table.bytes() + x.kept.allBytes() + cap(x.stale) + alone*cap(x.alone) + 2*passing*cap(x.passing)
 	for _, known := range x.sets {
 		if known.mapping != nil {
 			n += shape * (cap(known.views) + cap(known.tracks))

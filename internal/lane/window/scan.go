@@ -53,8 +53,7 @@ func (a *asking) scan(sets []*summary.Set, relays *relayNames) {
 	defer j.release()
 	defer t.release()
 	t.joined = j.treatsAlike()
-	read := readBy(p.reads())
-	t.addAll(all, func(one *summary.Interval) bool { return read(one) && !limit.excludes(one.Slot) })
+	t.addAll(all, readBy(p.reads()), &limit)
 
 	sum, own := new(partial), p.ownSessions(r)
 	for _, slot := range own.slots {

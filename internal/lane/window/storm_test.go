@@ -181,7 +181,7 @@ func TestAStormsProbesGetThePlainAnswers(t *testing.T) {
 
 // BenchmarkStormLane asks a full lane about the host's fault, and about a calm time before it.
 func BenchmarkStormLane(b *testing.B) {
-	const viewers = 13_000 // with those who reload, they fill a lane
+	const viewers = 10_500 // with those who reload, they fill a lane
 	storm := world.Span{From: opening + 60_000, To: opening + 120_000}
 	l, room := newStormLane(b, mix.Config{Seed: 1, Start: opening, Length: time.Hour, Seats: viewers, Keynote: viewers, Storm: storm})
 	fault := room.Stage[0].Faults[0].From
@@ -190,6 +190,13 @@ func BenchmarkStormLane(b *testing.B) {
 	}
 	l.seal(b)
 	l.seal(b)
+	b.Run("shared/scan", func(b *testing.B) {
+		p := anyProbe(rand.New(rand.NewPCG(1, 1)), room, fault)
+		p.Until = storm.To + 60_000
+		for b.Loop() {
+			window.Ask(&window.Query{Probes: []window.Probe{p}}, l.Roster(), l.stored)
+		}
+	})
 	for _, c := range []struct {
 		name     string
 		from     int64

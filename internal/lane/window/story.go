@@ -127,9 +127,7 @@ type trail struct {
 
 func (t *trail) join(other *trail) {
 	t.touched.join(&other.touched)
-	t.heavy.join(&other.heavy)
-	t.sharp.join(&other.sharp)
-	t.starved.join(&other.starved)
+	t.grades.join(&other.grades)
 }
 
 // firstMissing returns the first tick on which another trail has more, or pageLength.
@@ -140,6 +138,12 @@ func (t *trail) firstMissing(other *trail) int {
 
 // grades is the parts of a trail that were more than touched.
 type grades struct{ heavy, sharp, starved pageTicks }
+
+func (g *grades) join(other *grades) {
+	g.heavy.join(&other.heavy)
+	g.sharp.join(&other.sharp)
+	g.starved.join(&other.starved)
+}
 
 // add notes a mark. It has no branch, since a lossy link's marks follow no pattern.
 func (g *grades) add(traits summary.Traits, first, second Ticks) (heavy bool) {

@@ -189,27 +189,7 @@ func (t *table) firstMissingOfMark(s mapped, mark *summary.Interval) int {
 	}
 }
 
-// addAll adds the intervals of some sets that are wanted, each to the row of its slot.
-func (t *table) addAll(sets []mapped, wanted func(*summary.Interval) bool) {
-	for _, s := range sets {
-		s.set.Watching.Near(t.covers, func(run *summary.Interval) bool {
-			if int(run.Slot) < len(t.views) && wanted(run) {
-				t.attend(run.Slot, s, run)
-			}
-			return true
-		})
-	}
-	for _, s := range sets {
-		s.set.Marks.Near(t.covers, func(mark *summary.Interval) bool {
-			if int(mark.Slot) < len(t.views) && wanted(mark) {
-				t.mark(mark.Slot, s, mark)
-			}
-			return true
-		})
-	}
-}
-
-// addSession is addAll for one slot's intervals in a part of what the table covers.
+// addSession is addAll for one slot's intervals in a part of the page.
 func (t *table) addSession(row, slot uint32, sets []mapped, during clock.Span, wanted func(*summary.Interval) bool) {
 	for _, s := range sets {
 		s.set.Watching.OfSession(slot, during, func(run *summary.Interval) {

@@ -72,6 +72,9 @@ func (p *Probe) limitTracks(sets []*summary.Set, slots int) (l trackLimit) {
 }
 
 func (l *trackLimit) excludes(slot uint32) bool {
+	if len(l.over) == 0 {
+		return false
+	}
 	_, over := slices.BinarySearch(l.over, slot)
 	return over
 }
