@@ -102,14 +102,15 @@ type batch struct {
 // ask has a round answered together with others. It returns neither an answer nor an error if the round must go alone.
 func (b *batches) ask(ctx context.Context, r *round) (*heard, error) {
 	room := &r.request.Room
-	goesAlone := r.request.ForErasure || dear(r.request.Questions[0])
+	q := r.request.Questions[0]
+	goesAlone := r.request.ForErasure || dear(q) || q.FindsInPanel()
 	if goesAlone || !batched(room) || r.request.From != 0 {
 		return nil, nil
 	}
 	needs := r.needs(r.request.Shards)
 	key := lineKey{room: r.request.ID, home: room.Home, lanes: room.Lanes, retired: room.Retired, kept: len(room.Kept)}
 	key.barrier = slices.ContainsFunc(needs, func(ref shardRef) bool { return ref.After == 0 })
-	key.ticks = loyal(room) && r.request.Questions[0].Coverage != nil
+	key.ticks = huge(room) && r.request.Questions[0].Coverage != nil
 	joined, place := b.join(key, r, needs)
 	if joined == nil {
 		return nil, nil
