@@ -26,7 +26,7 @@ type Caching interface {
 // ScanCache has the rasters of the times that tickets keep asking about.
 //
 // A raster knows which sets it was made of and how far it has read them, and each probe checks that against the sets that
-// the lane has then. So nothing has to be dropped when reports arrive, are sealed or are erased.
+// the lane has then. So it need not be told when reports arrive, are sealed or are erased.
 type ScanCache struct {
 	places *ttlcache.Cache[placeKey, *place]
 	rooms  *ttlcache.Cache[string, *room]
@@ -69,8 +69,10 @@ const (
 	queriesForRaster = 3
 	// They must come within queriesWithinMs, and a raster goes after unusedMs. The quiet minutes
 	// of a long keynote are asked about now and then, and rasters of them all would save little and fill the cache.
-	queriesWithinMs, unusedMs = 8000, 20_000
-	placeBytes                = 256
+	queriesWithinMs, unusedMs = 8000, 60_000
+	// A room is in a storm for stormMs after each new raster.
+	stormMs    = 20_000
+	placeBytes = 256
 )
 
 // NewScanCache returns a cache of about limit bytes.
@@ -106,7 +108,7 @@ func (m *ScanCache) Age(now int64) {
 	// Shards tell it, and one may be far behind.
 	m.now.Store(max(now, m.now.Load()))
 	m.places.Age(now, unusedMs)
-	m.totals.Age(now, unusedMs)
+	m.totals.Age(now, stormMs)
 	m.rooms.Age(now, namesUnusedMs)
 	m.pages.Age(now, namesUnusedMs)
 }
@@ -226,7 +228,7 @@ func (at *place) ask(a *asking, h *holdings, shared *room) (apart senderSet) {
 	if state == spent && h.whole && at.queries.Load() >= queriesForRaster {
 		at.queries.Store(0)
 		at.tried.Store(true)
-		shared.stormUntil.Store(at.cache.now.Load() + unusedMs)
+		shared.stormUntil.Store(at.cache.now.Load() + stormMs)
 		x = newRaster(at.key.page, at.key.apart, &shared.relayNames, a.roster, h, at.cache.keptBytes)
 		if x != nil {
 			state, apart = x.ask(a, h)

@@ -59,16 +59,17 @@ func (x *raster) catchUp(r *roster.Roster, h *holdings, until int64) readiness {
 	}
 	var few [4]mapped
 	news := append(few[:0], x.sealed...)
-	for i := range x.sets {
-		known := &x.sets[i]
-		if known.set == nil {
+	// Unless the holdings are whole, they have only the last of the sources.
+	sources := x.sets[len(x.sets)-len(h.kept):]
+	for i, s := range h.kept {
+		if !s.Open() {
 			continue
 		}
-		if !x.extend(known.mapped) {
+		open := mapped{s, sources[i].mapping}
+		if !x.extend(open) {
 			return spent
 		}
-		x.noteChanges(known)
-		news = append(news, known.mapped)
+		sources[i].changes, news = x.noteChanges(open, sources[i].changes), append(news, open)
 	}
 	x.notePassing(h.passing)
 	if harmless := uint8(pageLength - x.ticksBefore(until)); x.stalest > harmless {
@@ -86,11 +87,14 @@ func (x *raster) exchangeSets(h *holdings) readiness {
 	for _, known := range before {
 		switch {
 		case slices.Contains(h.serials, known.serial):
-		case known.set == nil || known.set.Serial() == 0:
-			return spent // a block has expired or has been rewritten, or reports have moved
-		case !known.set.Lasting():
+		case known.mapping == nil:
+			return spent // a block has expired, or has been rewritten
+		case known.revocable == nil: // a block has taken its place
+		case known.revocable.Serial() == 0:
+			return spent // reports have moved
+		default:
 			// Its reports may yet move, and nothing would then tell of that.
-			x.each(known.set, func(_ *summary.Intervals, one *summary.Interval) { x.unsettle(one.Slot, one.From) })
+			x.each(known.revocable, func(_ *summary.Intervals, one *summary.Interval) { x.unsettle(one.Slot, one.From) })
 		}
 	}
 	x.sets = nil
@@ -139,18 +143,18 @@ func (x *raster) noteMissing(s mapped) {
 	})
 }
 
-// noteChanges notes the rows that may lack something of an open set's.
-func (x *raster) noteChanges(known *source) {
-	changes, seen, complete := known.set.ChangesSince(known.changes)
-	known.changes = seen
+// noteChanges notes the rows that may lack something that an open set has added since so many changes, and returns how many there are now.
+func (x *raster) noteChanges(s mapped, seen int) (nowSeen int) {
+	changes, nowSeen, complete := s.set.ChangesSince(seen)
 	if !complete {
-		x.noteMissing(known.mapped)
+		x.noteMissing(s)
 	}
 	for _, c := range changes {
 		if c.From < x.covers.To {
 			x.noteStale(c.Slot, c.From)
 		}
 	}
+	return nowSeen
 }
 
 // passingInterval is an interval of a set that is not kept.

@@ -1,16 +1,13 @@
 package window
 
-import (
-	"slices"
-	"unsafe"
-)
+import "unsafe"
 
 // column is one trail for each of some rows.
 type column struct {
-	// The trails are in two lists, as most counts need only the first.
-	heads  []head
+	heads []head
+	// grades has those of the trails that are more than stray losses, which few are outside a fault.
 	grades []grades
-	// places has one more than each row's index in those lists, in runs of runRows. starts has one more than where each run begins.
+	// places has one more than each row's index in heads, in runs of runRows. starts has one more than where each run begins.
 	places, starts []uint32
 	// ordered is how many of the first trails are known to be in order of row.
 	ordered int
@@ -18,21 +15,16 @@ type column struct {
 
 const runRows = 64
 
+// head is all that most counts need of a trail.
 type head struct {
 	touched pageTicks
 	row     uint32
-	depth   depth
+	// graded is twice one more than the index of its grades, plus hasTracks. A trail with no grades has only light signs, with packets missing.
+	graded uint32
 }
 
-// depth says how much of a session's signs on one sender lies beyond its head.
-type depth uint8
-
-const (
-	// Without this, the joined trail has only light signs.
-	hasHeavy depth = 1 << iota
-	// hasTracks says that the session has trails by track too.
-	hasTracks
-)
+// hasTracks says, of a trail by sender, that the session has trails by track too.
+const hasTracks = 1
 
 // find returns the index of a row's trail, or -1.
 func (c *column) find(row uint32) int {
@@ -42,8 +34,11 @@ func (c *column) find(row uint32) int {
 	return -1
 }
 
-// begin returns the index of an empty trail for a row that has none.
-func (c *column) begin(row uint32) int {
+// headOf begins a row's trail if it has none.
+func (c *column) headOf(row uint32) *head {
+	if i := c.find(row); i >= 0 {
+		return &c.heads[i]
+	}
 	run := int(row / runRows)
 	if run >= len(c.starts) {
 		c.starts = lengthened(c.starts, run+1)
@@ -51,25 +46,40 @@ func (c *column) begin(row uint32) int {
 	if c.starts[run] == 0 {
 		c.starts[run], c.places = uint32(len(c.places))+1, lengthened(c.places, len(c.places)+runRows)
 	}
-	if n := len(c.heads); n == cap(c.heads) {
-		// append would copy a large list five times as often.
-		c.heads, c.grades = slices.Grow(c.heads, n), slices.Grow(c.grades, n)
-	}
-	c.heads, c.grades = append(c.heads, head{row: row}), append(c.grades, grades{})
+	c.heads = append(c.heads, head{row: row})
 	c.places[c.starts[run]-1+row%runRows] = uint32(len(c.heads))
-	return len(c.heads) - 1
+	return &c.heads[len(c.heads)-1]
 }
 
-func (c *column) of(row uint32) int {
-	if i := c.find(row); i >= 0 {
-		return i
+// gradesOf returns a trail's grades. It uses spare for one that has none of its own.
+func (c *column) gradesOf(h *head, spare *grades) *grades {
+	if at := h.graded / 2; at != 0 {
+		return &c.grades[at-1]
 	}
-	return c.begin(row)
+	*spare = grades{starved: h.touched}
+	return spare
+}
+
+// add joins a trail to a row's.
+func (c *column) add(row uint32, more *trail) {
+	h := c.headOf(row)
+	if h.graded/2 == 0 {
+		if stray := more.heavy.empty() && more.starved == more.touched; stray {
+			h.touched.join(&more.touched)
+			return
+		}
+		c.grades = append(c.grades, grades{starved: h.touched})
+		h.graded += 2 * uint32(len(c.grades))
+	}
+	h.touched.join(&more.touched)
+	c.grades[h.graded/2-1].join(&more.grades)
 }
 
 func (c *column) clear(row uint32) {
 	if i := c.find(row); i >= 0 {
-		c.heads[i], c.grades[i] = head{row: row}, grades{}
+		h := &c.heads[i]
+		h.touched, h.graded = pageTicks{}, h.graded&^hasTracks
+		*c.gradesOf(h, new(grades)) = grades{}
 	}
 }
 
@@ -78,20 +88,19 @@ func (c *column) appendTrail(trails []trail, i int, of track, quiet bool) []trai
 	if i < 0 || c.heads[i].touched.empty() {
 		return trails
 	}
-	return append(trails, trail{c.heads[i].touched, c.grades[i], of, quiet})
+	var spare grades
+	return append(trails, trail{c.heads[i].touched, *c.gradesOf(&c.heads[i], &spare), of, quiet})
 }
 
 func (c *column) reset() {
-	c.heads, c.grades, c.places, c.starts = c.heads[:0], c.grades[:0], c.places[:0], c.starts[:0]
-	c.ordered = 0
+	*c = column{heads: c.heads[:0], grades: c.grades[:0], places: c.places[:0], starts: c.starts[:0]}
 }
 
 // inOrder returns a copy whose trails are in order of row, so that a count goes through its lists by row in one sweep.
 func (c *column) inOrder() column {
-	const spareShare = 8
-	room := len(c.heads) + len(c.heads)/spareShare
+	roomFor := func(n int) int { return n + n/8 }
 	o := column{
-		heads: make([]head, 0, room), grades: make([]grades, 0, room),
+		heads: make([]head, 0, roomFor(len(c.heads))), grades: make([]grades, 0, roomFor(len(c.grades))),
 		places: make([]uint32, 0, len(c.places)), starts: make([]uint32, len(c.starts)), ordered: len(c.heads),
 	}
 	for run, start := range c.starts {
@@ -101,7 +110,12 @@ func (c *column) inOrder() column {
 		o.starts[run] = uint32(len(o.places)) + 1
 		for _, place := range c.places[start-1:][:runRows] {
 			if place != 0 {
-				o.heads, o.grades = append(o.heads, c.heads[place-1]), append(o.grades, c.grades[place-1])
+				h := c.heads[place-1]
+				if at := h.graded / 2; at != 0 {
+					o.grades = append(o.grades, c.grades[at-1])
+					h.graded = 2*uint32(len(o.grades)) + h.graded&hasTracks
+				}
+				o.heads = append(o.heads, h)
 				place = uint32(len(o.heads))
 			}
 			o.places = append(o.places, place)
@@ -119,5 +133,6 @@ func (c *column) keepInOrder() {
 }
 
 func (c *column) bytes() int {
-	return int(unsafe.Sizeof(*c)+unsafe.Sizeof(head{})*uintptr(cap(c.heads))+unsafe.Sizeof(grades{})*uintptr(cap(c.grades))) + 4*(cap(c.places)+cap(c.starts))
+	trails := unsafe.Sizeof(head{})*uintptr(cap(c.heads)) + unsafe.Sizeof(grades{})*uintptr(cap(c.grades))
+	return int(unsafe.Sizeof(*c)+trails) + 4*(cap(c.places)+cap(c.starts))
 }

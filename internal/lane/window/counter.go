@@ -162,7 +162,6 @@ func (c *counter) countOrLearn(row uint32, calm *calmFinding) (counted bool) {
 func (c *counter) countSigns(of watchedTrack, relays int) {
 	of.ticks = c.whole
 	ch, column, views := c.selectorOf([]watchedTrack{of}, c.whole), &c.table.bySender[of.sender()], c.table.views
-	column.keepInOrder()
 	for start := 0; start < len(column.heads); start += len(c.grave) {
 		heads := column.heads[start:min(start+len(c.grave), len(column.heads))]
 		c.countTrails(&ch, column, start, c.countStrays(&ch, heads))
@@ -185,28 +184,29 @@ func (c *counter) countStrays(ch *selector, heads []head) (grave []uint8) {
 	first, slack, core, decisive, steady := c.first, c.Slack, c.Core, c.decisive, ch.steady
 	present, views := c.present, c.table.views
 	// Of a lost sender, heavy signs count at any time. All others do only if they are near the core.
-	matters := [4]Ticks{c.around, c.around | -Ticks(bit(ch.lost))}
+	matters := [2]Ticks{c.around, c.around | -Ticks(bit(ch.lost))}
 	shown, n := bit(steady.traits&wouldShow != 0), 0
 	for i := range heads {
 		h := &heads[i]
 		counted := steady.watched & present[h.row]
 		touched := h.touched.from(first) & counted
 		near := (touched.widen(slack) & counted & core).Len()
-		stray := bit((counted^steady.watched)&decisive|Ticks(h.depth) == 0) & bit(near < steady.need)
+		stray := bit((counted^steady.watched)&decisive|Ticks(h.graded) == 0) & bit(near < steady.need)
 		c.moves[views[h.row].relay][strayMove] += int32(stray & shown & bit(near > 0))
 		c.grave[uint8(n)] = uint8(i)
-		n += int(bit(touched&matters[h.depth%4]|Ticks(h.depth&hasTracks) != 0) &^ stray)
+		n += int(bit(touched&matters[bit(h.graded != 0)%2]|Ticks(h.graded&hasTracks) != 0) &^ stray)
 	}
 	return c.grave[:n]
 }
 
 // countTrails corrects the votes of the sessions that have some of a column's trails, by their indexes from start.
 func (c *counter) countTrails(ch *selector, column *column, start int, indexes []uint8) {
-	heads, grades, first := column.heads[start:], column.grades[start:], c.first
+	heads, first := column.heads[start:], c.first
+	var spare grades
 	for _, i := range indexes {
-		h, g := &heads[i], &grades[i]
+		h := &heads[i]
 		moves, counted := &c.moves[c.table.views[h.row].relay], ch.steady.watched&c.present[h.row]
-		if h.depth&hasTracks != 0 {
+		if h.graded&hasTracks != 0 {
 			c.countByTrack(h.row, ch.sender, start+int(i), moves)
 			continue
 		}
@@ -214,6 +214,7 @@ func (c *counter) countTrails(ch *selector, column *column, start int, indexes [
 		if (counted^saw.watched)&c.decisive != 0 {
 			saw = c.sightOf(counted, ch.unsent)
 		}
+		g := column.gradesOf(h, &spare)
 		heavy, sharp := g.heavy.from(first)&counted, g.sharp.from(first)&counted
 		class, v := c.classify(saw, h.touched.from(first)&counted, heavy, sharp, g.starved.from(first)&counted)
 		if class == unseen {

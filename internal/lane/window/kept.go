@@ -107,6 +107,9 @@ func (ks *keptCounts) countFor(j *judge, t *table, r *roster.Roster) *keptCount 
 		ks.byKey.Add(key, k)
 	}
 	if !found || !ks.mend(k, j, t, r) {
+		for i := range t.bySender {
+			t.bySender[i].keepInOrder()
+		}
 		j.draft.reset()
 		j.countAll(t, r.Hashes(), &j.draft)
 		k.partial = j.draft.trimmed()

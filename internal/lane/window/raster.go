@@ -42,11 +42,13 @@ type raster struct {
 	kept      keptCounts
 }
 
-// source is one of a raster's kept sets. Only an open one is held, with how many of its changes have been seen.
+// source is one of a raster's kept sets. Of an open one it has the mapping, and how many of its changes have been seen.
 type source struct {
-	mapped
+	*mapping
 	serial  uint64
 	changes int
+	// revocable is the set itself, if it is open and not Lasting. Any other is large, and must not be held after its seal.
+	revocable *summary.Set
 }
 
 // newRaster returns nil if the sets name too much. The holdings must be whole. Its counts may take keptBytes.
@@ -80,8 +82,11 @@ func newRaster(p page, apart senderSet, relays *relayNames, r *roster.Roster, h 
 func (x *raster) follow(s mapped) {
 	known := source{serial: s.set.Serial()}
 	if s.set.Open() {
-		known.mapped = s
+		known.mapping = s.mapping
 		_, known.changes, _ = s.set.ChangesSince(0)
+		if !s.set.Lasting() {
+			known.revocable = s.set
+		}
 	}
 	x.sets = append(x.sets, known)
 }

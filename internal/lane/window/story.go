@@ -146,12 +146,10 @@ func (g *grades) join(other *grades) {
 }
 
 // add notes a mark. It has no branch, since a lossy link's marks follow no pattern.
-func (g *grades) add(traits summary.Traits, first, second Ticks) (heavy bool) {
-	heavy = traits.Sign() != symptom.Light
-	ifHeavy := -Ticks(bit(heavy))
+func (g *grades) add(traits summary.Traits, first, second Ticks) {
+	ifHeavy := -Ticks(bit(traits.Sign() != symptom.Light))
 	ifSharp, ifStarved := ifHeavy&-Ticks(bit(traits&summary.Vague == 0)), -Ticks(bit(traits&summary.Starved != 0))
 	g.heavy.add(first&ifHeavy, second&ifHeavy)
 	g.sharp.add(first&ifSharp, second&ifSharp)
 	g.starved.add(first&ifStarved, second&ifStarved)
-	return heavy
 }

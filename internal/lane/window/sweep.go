@@ -112,12 +112,7 @@ func (t *table) addUsualMarks(k *cursor, first, end uint32) {
 
 // addJoined adds a trail to a row's joined trail on its sender, unless it is empty.
 func (t *table) addJoined(row uint32, more *trail) {
-	if more.touched.empty() {
-		return
+	if !more.touched.empty() {
+		t.bySender[more.track.sender()].add(row, more)
 	}
-	c := &t.bySender[more.track.sender()]
-	i := c.of(row)
-	c.heads[i].touched.join(&more.touched)
-	c.heads[i].depth |= depth(bit(!more.heavy.empty())) * hasHeavy
-	c.grades[i].join(&more.grades)
 }

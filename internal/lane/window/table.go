@@ -114,27 +114,18 @@ func (s mapped) trackOf(mark *summary.Interval) track {
 }
 
 // mark adds a mark, which must overlap what the table covers. It is joined only if the row's view has been added before.
-func (t *table) mark(row uint32, s mapped, one *summary.Interval) {
-	of, quiet, only := s.trackOf(one), one.Traits.Sign() == symptom.Quiet, t.views[row]
-	if of == noTrack {
-		return
-	}
-	if only == severalViews {
+func (t *table) mark(row uint32, s mapped, mark *summary.Interval) {
+	switch one, only := t.trailOf(s, mark), t.views[row]; {
+	case one.track == noTrack:
+	case only == severalViews:
 		whole := t.several[row]
-		whole.trails, whole.untidy = append(whole.trails, t.trailOf(s, one)), true
-		return
+		whole.trails, whole.untidy = append(whole.trails, one), true
+	case one.quiet || !t.joins(only, one.track):
+		t.bySender[one.track.sender()].headOf(row).graded |= hasTracks
+		t.byTrack[one.track.index()][bit(one.quiet)].add(row, &one)
+	default:
+		t.bySender[one.track.sender()].add(row, &one)
 	}
-	first, second := t.ticks(one.From, one.From+int64(one.Length))
-	c := &t.bySender[of.sender()]
-	i := c.of(row)
-	if quiet || !t.joins(only, of) {
-		c.heads[i].depth |= hasTracks
-		c = &t.byTrack[of.index()][bit(quiet)]
-		i = c.of(row)
-	}
-	c.heads[i].touched.add(first, second)
-	heavy := c.grades[i].add(one.Traits, first, second)
-	c.heads[i].depth |= depth(bit(heavy)) * hasHeavy
 }
 
 // joins reports whether the loss on a track of a session with one view goes on the sender's trail. Loss on a track that it did not take in does not count.
@@ -183,7 +174,7 @@ func (t *table) firstMissingOfMark(s mapped, mark *summary.Interval) int {
 			c = &t.byTrack[one.track.index()][bit(one.quiet)]
 		}
 		if i := c.find(mark.Slot); i >= 0 {
-			known.touched, known.grades = c.heads[i].touched, c.grades[i]
+			known.touched, known.grades = c.heads[i].touched, *c.gradesOf(&c.heads[i], &known.grades)
 		}
 		return known.firstMissing(&one)
 	}
@@ -253,7 +244,7 @@ func (t *table) appendTrails(trails []trail, row uint32, tracks []track) []trail
 		if n == 0 || of.sender() != tracks[n-1].sender() {
 			c := &t.bySender[of.sender()]
 			i := c.find(row)
-			trails, byTrack = c.appendTrail(trails, i, of, false), i >= 0 && c.heads[i].depth&hasTracks != 0
+			trails, byTrack = c.appendTrail(trails, i, of, false), i >= 0 && c.heads[i].graded&hasTracks != 0
 		}
 		if byTrack {
 			trails = t.appendOwnTrails(trails, row, of)
