@@ -30,7 +30,7 @@ The uplink is blamed if the two also ended apart, by the sender's own reports. O
 
 | of 60 storms with that pair, from seed 1,000 | mostly right | mostly `inconclusive` | mostly wrong |
 | --- | --- | --- | --- |
-| before | 14 | 20 | 26 |
+| before | 13 | 23 | 24 |
 | now | 43 | 17 | none |
 
 I first took the end from the same sample. Its reports stop with the episode, so three storms in four stayed `inconclusive`.

@@ -136,11 +136,13 @@ func compareTotals(q Question, reads Seconds, totals []Tally) Control {
 	tooSoon := !q.Gathering.Empty() && s.own.share() > 2*s.elsewhere(overlapping).share()
 	mayAcquit := !tooSoon && s.hasStrangers() && s.someKeptStep() && !s.mayBeAPair()
 	switch {
+	case s.sparedNobody() && s.onlyOwnFaultsEchoed():
+		return Confined
 	case provider >= acquitChance && mayAcquit:
 		return Widespread
 	case s.othersFaredAlike(), s.fewRoomsBesideAProvider():
 		return s.doubt()
-	case s.sparedNobody() && (provider < likelyChance || s.onlyLoneRoomsEchoed()):
+	case s.sparedNobody() && provider < likelyChance:
 		return Confined
 	case 1-provider >= convictChance && !s.controlsTooSmall():
 		return Confined
@@ -203,17 +205,21 @@ func (s *survey) sparedNobody() bool {
 	return s.own.rooms > byChanceRooms && s.own.isOutright() && fringeOneIn*s.own.singled < s.own.troubled()
 }
 
-// onlyLoneRoomsEchoed reports whether most of the trouble elsewhere is in rooms that have a relay to themselves, and little of it kept step.
-// Any sender's or relay's fault takes such a room whole. A provider that took every room here would have taken many there at the same moment.
-func (s *survey) onlyLoneRoomsEchoed() bool {
-	const quarter = 0.25
-	var lone float64
+// onlyOwnFaultsEchoed reports whether most other relays were calm, and the rest have the marks of faults of their own: each lost half or
+// more, in whole rooms, and little of that kept step. A provider that took every room here would have had some on most, at the same moment.
+func (s *survey) onlyOwnFaultsEchoed() bool {
+	const quarter, half, singledOneIn = 0.25, 0.5, 4
+	var ownFaults float64
+	var calm int
 	for _, other := range s.others {
-		if t := other[staggered]; math.Round(t.rooms) <= 1 {
-			lone += t.troubled()
+		switch t := other[staggered]; {
+		case t.share() < quarter:
+			calm++
+		case t.share() >= half && singledOneIn*t.singled <= t.troubled():
+			ownFaults += t.troubled()
 		}
 	}
-	return 2*lone > s.elsewhere(staggered).troubled() && s.elsewhere(together).share() < quarter
+	return 2*calm > len(s.others) && 2*ownFaults > s.elsewhere(staggered).troubled() && s.elsewhere(together).share() < quarter
 }
 
 // controlsTooSmall reports whether the accused relay singled people out, and the others have so few rooms that a provider with

@@ -61,8 +61,12 @@ func sendersRelaysViewersAloneLostAnother(f *facts) bool {
 
 // fromTheStart leaves out those of a session's reports that end before the episode, and those that are too long to date it.
 func (f *facts) fromTheStart(reports []account.Placed) []account.Placed {
+	start := f.CoreSpan().From - f.ErrMs
+	if f.Midway {
+		start -= 2 * episode.LongMs // the viewer came too late to see it begin
+	}
 	return slices.DeleteFunc(slices.Clone(reports), func(r account.Placed) bool {
-		return r.At.End+int64(r.At.Err)+f.ErrMs <= f.CoreSpan().From || r.Interval().Length() > sameStartMs
+		return r.At.End+int64(r.At.Err) <= start || r.Interval().Length() > sameStartMs
 	})
 }
 
