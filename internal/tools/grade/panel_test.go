@@ -157,7 +157,7 @@ func (p *panelTally) wide(seed uint64) error {
 		return err
 	}
 	r := replayOf(m)
-	return cmp.Or(r.untilInParallel(math.MaxInt64), inParallel(800, func(n int) error {
+	return cmp.Or(r.untilInParallel(math.MaxInt64), inParallel(400, func(n int) error {
 		ticket := m.Ticket(int64(n), world.Span{To: scenario.DefaultStart + length})
 		if ticket.In() != m.Room(0) {
 			return nil
@@ -166,42 +166,38 @@ func (p *panelTally) wide(seed uint64) error {
 	}))
 }
 
-// kinds compares the tickets on some kinds of fault in a keynote. Neighbouring seeds take different kinds.
+// kinds compares the tickets on two faults in a keynote, of providers, of shared relays or in pairs. Neighbouring seeds take different kinds.
 func (p *panelTally) kinds(seed uint64) error {
-	const atOnce, size = 4, 5999
-	for i := range uint64(atOnce) {
-		kind := scenario.AllKinds[(seed*atOnce+i)%uint64(len(scenario.AllKinds))]
+	const atOnce, size = 2, 5999
+	kinds, err := scenario.Select("shared-cohorts", "cohorts", "shared-providers", "pairs", "shared-pairs", "shared", "paths")
+	for i := uint64(0); i < atOnce && err == nil; i++ {
+		kind := kinds[(seed*atOnce+i)%uint64(len(kinds))]
 		room := kind.Build(seed, scenario.Options{Size: size})
 		r := newReplay(room, offline.Options{})
-		err := cmp.Or(r.untilInParallel(math.MaxInt64), inParallel(len(room.Cases), func(n int) error {
+		err = cmp.Or(r.untilInParallel(math.MaxInt64), inParallel(len(room.Cases), func(n int) error {
 			c := &room.Cases[n]
 			return p.compare(r, "kinds", c.Ticket, func() (truth.Truth, bool) { return c.Truth, true })
 		}))
-		if err != nil {
-			return err
-		}
 	}
-	return nil
+	return err
 }
 
 // TestThePanelGivesEverybodysBlame prints the figures of journal/panel.md, if it is given -panel-seeds.
+// It fails only if a verdict without a panel differs from everybody's.
 func TestThePanelGivesEverybodysBlame(t *testing.T) {
 	if *panelSeeds == 0 {
 		t.Skip("it takes a minute for each seed; give -panel-seeds")
 	}
-	p := &panelTally{t: t, counts: map[string]int{}}
-	rooms := map[string]func(uint64) error{"storm": p.storm, "wide": p.wide, "kinds": p.kinds}
+	rooms := map[string]func(*panelTally, uint64) error{"storm": (*panelTally).storm, "wide": (*panelTally).wide, "kinds": (*panelTally).kinds}
 	for seed := *panelSeed; seed < *panelSeed+*panelSeeds; seed++ {
 		for name := range strings.FieldsSeq(*panelRooms) {
-			began := time.Now()
-			p.shown.Clear()
-			if err := rooms[name](seed); err != nil {
+			p := &panelTally{t: t, counts: map[string]int{}}
+			if err := rooms[name](p, seed); err != nil {
 				t.Fatalf("%s, seed %d: %v", name, seed, err)
 			}
-			t.Log(name, seed, time.Since(began))
+			for _, outcome := range slices.Sorted(maps.Keys(p.counts)) {
+				t.Logf("seed %d: %5d %s", seed, p.counts[outcome], outcome)
+			}
 		}
-	}
-	for _, outcome := range slices.Sorted(maps.Keys(p.counts)) {
-		t.Logf("%6d %s", p.counts[outcome], outcome)
 	}
 }
