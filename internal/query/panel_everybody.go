@@ -3,7 +3,6 @@ package query
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -16,6 +15,7 @@ import (
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/panel"
+	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/panics"
 )
 
@@ -27,7 +27,7 @@ import (
 const (
 	// keptCounts is far more slices with a shared fault than large rooms are asked about at once.
 	keptCounts = 1024
-	// A count that may have changed is made again after recountAfter, and any other after countLife, as reports can come late.
+	// A count that has failed or no longer holds is made again after recountAfter. Any other is after countLife, as other rooms can change.
 	recountAfter, countLife = 25 * time.Second, 10 * time.Minute
 	// countsAtOnce keeps tickets on many old faults from crowding out the rest.
 	countsAtOnce = 2
@@ -56,30 +56,52 @@ func withPanelClause(sentence, more string) string {
 	return fmt.Sprintf("%s (in a panel of one viewer in %d%s).", strings.TrimSuffix(sentence, "."), panel.OneIn, more)
 }
 
+// everybody gives the estimate wherever the count is not to be had, as the verdict stands without it.
 func (d *Service) everybody(ctx context.Context, h *hearing, v *verdict.Verdict) *verdict.Everybody {
+	var counted faultCounts
+	switch {
+	case !h.closed():
+	case v.Side == verdict.Sender && v.Incident != "":
+		counted = d.countOfIncident(ctx, h.id, v.Incident)
+	default:
+		counted = d.countOfSlice(ctx, h, v)
+	}
+	if fault := counted.behind(v); fault != nil {
+		return &verdict.Everybody{Affected: fault.Affected, Compared: fault.Compared, Status: counted.status}
+	}
+	return &verdict.Everybody{Affected: v.Affected * panel.OneIn, Compared: v.Compared * panel.OneIn, Status: verdict.Provisional}
+}
+
+func (d *Service) countOfIncident(ctx context.Context, room, id string) faultCounts {
+	found, _ := d.incidents.IncidentsAt(ctx, incident.Subject{Room: room}, incident.StartOf(id))
+	for i := range found {
+		if i := &found[i]; i.ID == id && i.Status != verdict.Provisional {
+			return faultCounts{faults: []verdict.Shared{{Blame: i.Blame, Start: i.Start, End: i.End, Affected: i.Affected, Compared: i.Compared}}, status: i.Status}
+		}
+	}
+	return faultCounts{}
+}
+
+func (d *Service) countOfSlice(ctx context.Context, h *hearing, v *verdict.Verdict) faultCounts {
 	// Viewers date a fault a little differently, and should all get one count.
 	start := v.Start
 	if first := incident.StartOf(v.Incident); first.Widen(incident.LullMs, incident.LullMs).Contains(start) {
 		start = first.From
 	}
-	key := countKey{Case: incident.Case{Subject: incident.Subject{Room: h.id}, Slice: start / incident.SliceMs}}
-	if v.Side == verdict.Sender {
-		key.incident = v.Incident
+	slice := incident.Case{Subject: incident.Subject{Room: h.id}, Slice: start / incident.SliceMs}
+	reads := slice.Span().Widen(incident.LullMs+1000+readsBefore, incident.LullMs+readsAfter)
+	if h.first.Watermark < reads.To {
+		return faultCounts{}
 	}
-	if h.first.Watermark >= key.Span().To+incident.LullMs+readsAfter {
-		counted := d.counts.get(ctx, key, h.first.Late > 0, d.countFaults)
-		if fault := counted.behind(v); fault != nil {
-			return &verdict.Everybody{Affected: fault.Affected, Compared: fault.Compared, Status: counted.status}
-		}
+	now, err := h.room.Ask(ctx, &scan.Question{Late: &reads, Saved: []clock.Span{reads}})
+	if err != nil || len(now.Saved.Reports) == 0 {
+		return faultCounts{}
 	}
-	return &verdict.Everybody{Affected: v.Affected * panel.OneIn, Compared: v.Compared * panel.OneIn, Status: verdict.Provisional}
+	return d.counts.get(ctx, slice, countBasis{now.Saved.Reports[0], now.Late}, d.countFaults)
 }
 
-// countKey names a room's slice, or else a sender's incident that starts in it or before.
-type countKey struct {
-	incident.Case
-	incident string
-}
+// countBasis is how much a room has saved for the time of a count. It changes with a late report, and as the room's id goes to another meeting.
+type countBasis struct{ reports, late int }
 
 // faultCounts has a room's shared faults, with nothing but their blame, time and counts.
 type faultCounts struct {
@@ -100,19 +122,10 @@ func (c *faultCounts) behind(v *verdict.Verdict) (found *verdict.Shared) {
 	return found
 }
 
-func (d *Service) countFaults(ctx context.Context, key countKey) (counted faultCounts, err error) {
+func (d *Service) countFaults(ctx context.Context, slice incident.Case) (counted faultCounts, err error) {
 	defer panics.Panic("the count of a fault", &err)
-	if key.incident != "" {
-		found, err := d.incidents.IncidentsAt(ctx, key.Subject, incident.StartOf(key.incident))
-		at := slices.IndexFunc(found, func(i incident.Incident) bool { return i.ID == key.incident && i.Status != verdict.Provisional })
-		if at < 0 {
-			return faultCounts{status: verdict.Provisional}, err
-		}
-		i := &found[at]
-		return faultCounts{[]verdict.Shared{{Blame: i.Blame, Start: i.Start, End: i.End, Affected: i.Affected, Compared: i.Compared}}, i.Status}, err
-	}
 	q := &inquest{Service: d, mayClose: true, status: verdict.Final}
-	episodes, _, _, err := q.sharedIn(ctx, key.Case)
+	episodes, _, _, err := q.sharedIn(ctx, slice)
 	for _, e := range episodes {
 		counted.faults = append(counted.faults, verdict.Shared{Blame: e.Blame, Start: e.Start, End: e.End, Affected: e.Affected, Compared: e.Compared})
 	}
@@ -123,32 +136,33 @@ func (d *Service) countFaults(ctx context.Context, key countKey) (counted faultC
 // countMemo keeps the counts of a process, and makes each in one goroutine at a time.
 type countMemo struct {
 	mu       sync.Mutex
-	kept     *lru.Cache[countKey, *keptCount]
+	kept     *lru.Cache[incident.Case, *keptCount]
 	underWay int
 }
 
 type keptCount struct {
 	// latest has no status until a count has succeeded.
 	latest faultCounts
+	basis  countBasis
 	began  time.Time
 	// done is closed as the latest attempt ends.
 	done chan struct{}
 }
 
-type counter func(context.Context, countKey) (faultCounts, error)
+type counter func(context.Context, incident.Case) (faultCounts, error)
 
-// get returns what is known, and starts a count if one is due. Revised says that reports on that time have come late.
+// get returns the count that was made on a basis, if there is one, and starts one if that is due.
 // Whoever has no deadline, as diagnose has none, waits for as long as the count takes.
-func (m *countMemo) get(ctx context.Context, key countKey, revised bool, count counter) faultCounts {
+func (m *countMemo) get(ctx context.Context, key incident.Case, basis countBasis, count counter) faultCounts {
 	_, hurried := ctx.Deadline()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	kept := m.entry(key)
-	starts := kept.due(revised) && (!hurried || m.underWay < countsAtOnce)
-	if starts {
-		m.start(key, kept, hurried, count)
-	} else if hurried {
-		return kept.latest
+	switch {
+	case kept.due(basis) && (!hurried || m.underWay < countsAtOnce):
+		m.start(key, kept, basis, hurried, count)
+	case hurried:
+		return kept.on(basis)
 	}
 	if hurried {
 		var cancel context.CancelFunc
@@ -162,12 +176,12 @@ func (m *countMemo) get(ctx context.Context, key countKey, revised bool, count c
 	case <-ctx.Done():
 	}
 	m.mu.Lock()
-	return kept.latest
+	return kept.on(basis)
 }
 
-func (m *countMemo) entry(key countKey) *keptCount {
+func (m *countMemo) entry(key incident.Case) *keptCount {
 	if m.kept == nil {
-		m.kept, _ = lru.New[countKey, *keptCount](keptCounts) // fails only for a size of zero
+		m.kept, _ = lru.New[incident.Case, *keptCount](keptCounts) // fails only for a size of zero
 	}
 	kept, known := m.kept.Get(key)
 	if !known {
@@ -177,15 +191,22 @@ func (m *countMemo) entry(key countKey) *keptCount {
 	return kept
 }
 
-func (k *keptCount) due(revised bool) bool {
-	if k.latest.status == verdict.Final && !revised {
+func (k *keptCount) on(basis countBasis) faultCounts {
+	if k.basis != basis {
+		return faultCounts{}
+	}
+	return k.latest
+}
+
+func (k *keptCount) due(basis countBasis) bool {
+	if status := k.on(basis).status; status == verdict.Final || status == verdict.Revised {
 		return time.Since(k.began) >= countLife
 	}
 	return time.Since(k.began) >= recountAfter
 }
 
 // start needs the lock. The count belongs to no ticket, so it outlasts the one that starts it.
-func (m *countMemo) start(key countKey, kept *keptCount, hurried bool, count counter) {
+func (m *countMemo) start(key incident.Case, kept *keptCount, basis countBasis, hurried bool, count counter) {
 	done := make(chan struct{})
 	kept.began, kept.done = time.Now(), done
 	m.underWay++
@@ -201,7 +222,7 @@ func (m *countMemo) start(key countKey, kept *keptCount, hurried bool, count cou
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		if m.underWay--; err == nil {
-			kept.latest = counted
+			kept.latest, kept.basis = counted, basis
 		}
 	}()
 }

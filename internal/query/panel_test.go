@@ -198,3 +198,30 @@ func TestEverybodysCountIsThatOfTheSendersIncident(t *testing.T) {
 		t.Errorf("%s %+v of incident %q", v.Sentence, v.Everybody, v.Incident)
 	}
 }
+
+// replaced is rooms whose reports a test can change.
+type replaced struct{ atomic.Pointer[offline.Rooms] }
+
+func (r *replaced) PanelFrom() (audience int, ready bool) { return 100, true }
+
+func (r *replaced) Open(ctx context.Context, id string) (query.Room, error) {
+	return r.Load().Open(ctx, id)
+}
+
+// The room is erased and its id is used again, or some of it comes late.
+func TestNoCountOfEverybodyOutlivesItsReports(t *testing.T) {
+	t.Parallel()
+	var rooms replaced
+	rooms.Store(onlyWith(webcast.people, nil))
+	service := query.New(&rooms, rooms.Load().End)
+	ask := func() *verdict.Verdict {
+		return orPanic(service.Verdict(t.Context(), "1", person(7), seconds(5, 20), query.Options{}))
+	}
+	if v := ask(); v.Everybody.Compared != 959 {
+		t.Fatalf("%s %+v", v.Sentence, v.Everybody)
+	}
+	rooms.Store(onlyWith(webcast.people, func(i int, _ *report.Session) bool { return i < 900 }))
+	if v := ask(); v.Everybody.Status != verdict.Provisional && v.Everybody.Compared != 899 || strings.Contains(v.Sentence, "959") {
+		t.Errorf("%s %+v", v.Sentence, v.Everybody)
+	}
+}
