@@ -79,6 +79,8 @@ func (m *message) afterLabel(i int) int {
 
 func quotes(r rune) bool { return strings.ContainsRune(`"“„«'‘`, r) }
 
+var betweenGroups = strings.NewReplacer(" ", "", "-", "")
+
 // digitGroups returns the end of a number that may be written as "884 1207 5531".
 func (m *message) digitGroups(i int) int {
 	if !isNumber(m.token(i).text) {
@@ -88,7 +90,7 @@ func (m *message) digitGroups(i int) int {
 	for t := m.token(end); isNumber(t.text) && (t.piece || t.pause == space && len(t.text) >= 3); t = m.token(end) {
 		end++
 	}
-	if digits := strings.NewReplacer(" ", "", "-", "").Replace(m.quote(extent{i, end})); len(digits) < 9 {
+	if digits := betweenGroups.Replace(m.quote(extent{i, end})); len(digits) < 9 {
 		return m.chunkEnd(i)
 	}
 	return end
