@@ -26,7 +26,7 @@ type Caching interface {
 // ScanCache has the rasters of the times that tickets keep asking about.
 //
 // A raster knows which sets it was made of and how far it has read them, and each probe checks that against the sets that
-// the lane has then. So nothing has to be dropped when reports arrive, are sealed or are erased.
+// the lane has then. So it need not be told when reports arrive, are sealed or are erased.
 type ScanCache struct {
 	places *ttlcache.Cache[placeKey, *place]
 	rooms  *ttlcache.Cache[string, *room]
@@ -34,6 +34,8 @@ type ScanCache struct {
 	pages  *ttlcache.Cache[placeKey, *vettedPage]
 	// leastSessions is the smallest lane that is worth a raster.
 	leastSessions int
+	// keptBytes is what one raster's counts may take. A small cache must still hold a storm's rasters, which are dearer to make again.
+	keptBytes int
 	// now is as of the latest Age.
 	now atomic.Int64
 }
@@ -67,19 +69,22 @@ const (
 	queriesForRaster = 3
 	// They must come within queriesWithinMs, and a raster goes after unusedMs. The quiet minutes
 	// of a long keynote are asked about now and then, and rasters of them all would save little and fill the cache.
-	queriesWithinMs, unusedMs = 8000, 20_000
-	placeBytes                = 256
+	queriesWithinMs, unusedMs = 8000, 60_000
+	// A room is in a storm for stormMs after each new raster.
+	stormMs    = 20_000
+	placeBytes = 256
 )
 
 // NewScanCache returns a cache of about limit bytes.
 func NewScanCache(limit int) *ScanCache {
-	const roomsShare, totalsShare = 32, 4
+	const roomsShare, totalsShare, keptShare = 32, 4, 64
 	return &ScanCache{
 		rooms:         ttlcache.New[string, *room](limit / roomsShare),
 		places:        ttlcache.New[placeKey, *place](limit - 2*(limit/roomsShare) - limit/totalsShare),
 		totals:        ttlcache.New[totalsKey, *summary.Totals](limit / totalsShare),
 		pages:         ttlcache.New[placeKey, *vettedPage](limit / roomsShare),
 		leastSessions: 256,
+		keptBytes:     min(mostKeptBytes, limit/keptShare),
 	}
 }
 
@@ -103,7 +108,7 @@ func (m *ScanCache) Age(now int64) {
 	// Shards tell it, and one may be far behind.
 	m.now.Store(max(now, m.now.Load()))
 	m.places.Age(now, unusedMs)
-	m.totals.Age(now, unusedMs)
+	m.totals.Age(now, stormMs)
 	m.rooms.Age(now, namesUnusedMs)
 	m.pages.Age(now, namesUnusedMs)
 }
@@ -223,8 +228,8 @@ func (at *place) ask(a *asking, h *holdings, shared *room) (apart senderSet) {
 	if state == spent && h.whole && at.queries.Load() >= queriesForRaster {
 		at.queries.Store(0)
 		at.tried.Store(true)
-		shared.stormUntil.Store(at.cache.now.Load() + unusedMs)
-		x = newRaster(at.key.page, at.key.apart, &shared.relayNames, a.roster, h)
+		shared.stormUntil.Store(at.cache.now.Load() + stormMs)
+		x = newRaster(at.key.page, at.key.apart, &shared.relayNames, a.roster, h, at.cache.keptBytes)
 		if x != nil {
 			state, apart = x.ask(a, h)
 		}

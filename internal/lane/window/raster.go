@@ -42,16 +42,18 @@ type raster struct {
 	kept      keptCounts
 }
 
-// source is one of a raster's kept sets. Only an open one is held, with how many of its changes have been seen.
+// source is one of a raster's kept sets. Of an open one it has the mapping, and how many of its changes have been seen.
 type source struct {
-	mapped
+	*mapping
 	serial  uint64
 	changes int
+	// revocable is the set itself, if it is open and not Lasting. Any other is large, and must not be held after its seal.
+	revocable *summary.Set
 }
 
-// newRaster returns nil if the sets name too much. The holdings must be whole.
-func newRaster(p page, apart senderSet, relays *relayNames, r *roster.Roster, h *holdings) *raster {
-	x := &raster{apart: apart}
+// newRaster returns nil if the sets name too much. The holdings must be whole. Its counts may take keptBytes.
+func newRaster(p page, apart senderSet, relays *relayNames, r *roster.Roster, h *holdings, keptBytes int) *raster {
+	x := &raster{apart: apart, kept: keptCounts{limit: keptBytes}}
 	x.reset(newLegend(relays), p)
 	sets, fits := x.mapAll(h.all())
 	if !fits {
@@ -67,7 +69,7 @@ func newRaster(p page, apart senderSet, relays *relayNames, r *roster.Roster, h 
 	draft.reset(x.legend, p)
 	draft.grow(0)
 	x.bySender, draft.bySender = draft.bySender, x.bySender
-	x.addAll(sets, x.noteAlone)
+	x.addAll(sets, x.noteAlone, new(trackLimit))
 	x.bySender, draft.bySender = draft.bySender, x.bySender
 	for i := range x.bySender {
 		x.bySender[i] = draft.bySender[i].inOrder()
@@ -80,8 +82,11 @@ func newRaster(p page, apart senderSet, relays *relayNames, r *roster.Roster, h 
 func (x *raster) follow(s mapped) {
 	known := source{serial: s.set.Serial()}
 	if s.set.Open() {
-		known.mapped = s
+		known.mapping = s.mapping
 		_, known.changes, _ = s.set.ChangesSince(0)
+		if !s.set.Lasting() {
+			known.revocable = s.set
+		}
 	}
 	x.sets = append(x.sets, known)
 }
@@ -230,7 +235,7 @@ func (x *raster) mayBeOn(m *Moment) (slots []uint32) {
 
 func (x *raster) bytes() int {
 	const fixed, alone, passing, shape = 1024, 24, 40, 8
-	n := fixed + x.legend.bytes() + x.table.bytes() + x.kept.bytes + cap(x.stale) + alone*cap(x.alone) + 2*passing*cap(x.passing)
+	n := fixed + x.legend.bytes() + x.table.bytes() + x.kept.allBytes() + cap(x.stale) + alone*cap(x.alone) + 2*passing*cap(x.passing)
 	for _, known := range x.sets {
 		if known.mapping != nil {
 			n += shape * (cap(known.views) + cap(known.tracks))
