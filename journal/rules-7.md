@@ -15,3 +15,18 @@ The grader of rules 5 counted `inconclusive` as right for a cohort's members, so
 
 So the aim that no group loses right answers or gains wrong ones is not met. One kind had 31 of the 57, and [a guard](weighing-causes.md#two-more-guards) then took that to 1, on this same draw. The false incidents remain, mostly on senders' uplinks in a provider's fault.
 On the recorded and modelled cases with known causes, all 314 tickets now get a right answer, or a doubt where that is fair. [A second model](bugs/mirror-images.md) of hard scenes had 194 wrong answers of 2,102 under rules 6, and 36 under rules 7.
+
+## Later fixes
+
+[A storm's first answers](bugs/first-answers-in-a-storm.md), [the second model's last cases](bugs/mirror-images.md#the-rest) and [a thin loss](bugs/thin-loss-seemed-over.md) led to some twenty more fixes. These are the rules before and after them, on the same rooms.
+I looked into the misses from seed 12,000,000, so only the draw from 12,500,000 is held out.
+
+| rooms | right from 12,000,000 | wrong | right from 12,500,000 | wrong |
+| --- | --- | --- | --- | --- |
+| single rooms | 99.63, 99.67% | 1, 0 | 99.65, 99.65% | 0, 0 |
+| two faults at once | 99.53, 99.53% | 4, 4 | 98.93, 98.93% | 3, 3 |
+| fleets | 98.24, 98.25% | 2, 2 | 98.37, 98.40% | 1, 1 |
+| the hardest group | 96.61, 96.73% | 17, 11 | 96.43, 96.45% | 24, 20 |
+| cohorts, without tags | 96.84, 96.89% | 20, 16 | not run before | |
+
+So no group lost right answers, and these kinds gain little. The fixes are for crowds, which the simulator's kinds seldom have. The cohorts were not graded against 4.0.0 again, and the relay that spares a fifth [stays in doubt](weighing-causes.md#two-more-guards).

@@ -126,9 +126,25 @@ These were tried and dropped.
 | without that guard there | 195 | 12 |
 | and convicting from 80% | 201 | 30 |
 
-## Rooms that have a relay to themselves
+## Other relays that have faults of their own
 
-The fault harness found a relay that failed all ten of its rooms and was left in doubt, because rooms with a relay to themselves had faults of their own at about that time. Such trouble no longer counts against a relay that spared nobody, unless a quarter of the people elsewhere kept step with it. That guard has not been graded on new seeds.
+The fault harness found a relay that failed all ten of its rooms and was left in doubt, because rooms with a relay to themselves had faults of their own at about that time. A first guard discounted such lone rooms.
+It then found three relays that failed outright, seconds apart, which 4.0.0 had blamed. `onlyOwnFaultsEchoed` now covers both: most other relays are calm, the rest lost whole rooms, and little of that kept step.
+
+Neither guard decides any control in the simulator's fleets from seed 12,500,000, which have no lone rooms to speak of. So I drew totals for them: a relay that lost all its rooms, two others of ten rooms, and up to 60 lone rooms.
+
+| relays convicted, of 500 | the first guard | now |
+| --- | --- | --- |
+| the three relays fail seconds apart, and so do some lone rooms | 469 | 500 |
+| a provider takes all the hosts on one, and a quarter or more elsewhere | 403 | 326 |
+
+The first guard convicted too often, as it did not ask whether any relay was calm. Most of what remains is the [twin](twin-worlds.md) of a failed site.
+
+## A relay's outage among many failed lines
+
+An acquittal wiped out all that a relay's other rooms showed, also the seconds in which it spared nobody. The loss that it booked to its senders then convicted their uplinks, and gave them incidents.
+Those seconds are now kept, and a count that they explain accuses nobody. Nor does a count of nearly everything, if a third of the witnesses got the stream whole.
+With [the other fixes of that time](rules-7.md#later-fixes), false incidents went from 7 to 6 in the fleets that showed it, and wrong verdicts from 20 to 16.
 
 ## What is left
 

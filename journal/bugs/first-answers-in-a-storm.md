@@ -35,6 +35,22 @@ The uplink is blamed if the two also ended apart, by the sender's own reports. O
 
 I first took the end from the same sample. Its reports stop with the episode, so three storms in four stayed `inconclusive`.
 
+## Gains
+
+These are online tickets, with clients that gather their healthy reports. Each ticket is put off by up to 7 s, so that many share one state of the room, and its person's gathered reports are fetched first.
+
+| storms | | `inconclusive` | wrong |
+| --- | --- | --- | --- |
+| 8 from seed 310 | before | 1.53% | 0.01% |
+| 16 from seed 310 | with the first six fixes | 0.40% | 2.45%, nearly all in the storm above |
+| 16 from seed 350, held out | with all but two last ones, for viewers who reload after both faults have begun and for an outage that is not yet booked | 0.58% | 0.05% |
+| 4 from seed 330, with clocks that step | before | 1.35% | 0.16% |
+| 8 from seed 330, the same | with the first six fixes | 0.58% | 0.08% |
+| 8 from seed 370, the same, held out | with all but those two | 0.41% | none |
+
+Half of the 0.58% is one storm in which a speaker's uplink and relay fail together, asked before the speaker had been told of the loss. Most of the rest is a viewer's own fault beside a shared one.
+With three viewers in ten in background tabs, 0.39% were wrong after the first six fixes. Over half of those name another of the person's episodes, and that was not measured again.
+
 ## What was tried and dropped
 
 - **Moving a stray clock's reports to where the count puts them.** A step ahead cannot be told from a sleep or a wait in a lobby, and a wrong move gives a wrong blame. Rejected on paper.

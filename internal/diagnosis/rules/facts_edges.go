@@ -17,7 +17,9 @@ import (
 
 // sendersFaultCameFirst: most of that sample lost this sender while they still got the others well, and lost those only later.
 func sendersFaultCameFirst(f *facts) bool {
-	if !senderOnOtherRelay(f) || !senderLostPackets(f) || !sendersRelaysViewersAloneLostAnother(f) {
+	// An outage is booked only once it is over. Until then, the sender's unanswered checks show it.
+	sendersLineFailed := senderLostPackets(f) || f.Outage && senderUnanswered(f)
+	if !senderOnOtherRelay(f) || !sendersLineFailed || !sendersRelaysViewersAloneLostAnother(f) {
 		return false
 	}
 	var first votes

@@ -99,6 +99,7 @@ func TestFirstAnswersInAStorm(t *testing.T) {
 		{"a speaker's own relay fails 1.5 s after their uplink, and is back a second sooner", small(324, "", "u-194", 41_238, 60_662, 120_788), 400, "u-2", true},
 		{"it fails 3.5 s after, and is back well before", small(1541, "", "u-13", 1000, 20_000, 110_000), 400, "u-3", false},
 		{"the viewer reloads after both have begun", small(351, "", "u-595", 36_913, 56_187, 56_187), 600, "u-2", true},
+		{"the speaker has yet to be told of their outage", small(365, "", "u-672", -120_000, 180_000, 94_505), 1100, "u-2", true},
 		{"a stepped clock puts a relay's fault at the time of a sender's", small(335, mix.Steps, "u-303", -60_000, 240_000, 106_395), 1100, "sin-10000-6", true},
 		{"an uplink loses so much that no frame of a small picture comes whole", small(313, "", "u-562", 84269, 107181, 107181), 40, "u-1", false},
 	} {
