@@ -30,3 +30,65 @@ The desk's upkeep grows with the room, and is paid just when the storm comes. So
 | Which rate? | One in 32 at every size | A rate that falls with the size. The mix has 1,500 viewers on a relay whatever the room, and at one in 64 their 23 witnesses are under the 30 that clear a relay. The panel of two million costs what a room of 65,536 does |
 | When does placement begin? | At 16,384 sessions, so only the first lane is mixed | At 65,536, which leaves four mixed lanes on four shards |
 | What about a rolling upgrade? | Compare everybody, and stay provisional | A final of everybody, whose digest would change under the same `rules_version` |
+
+## Does it give everybody's blame?
+
+The target was 99.9% of tickets, with no more wrong ones. **It gives 99.06%, so the first half is missed.** It was wrong once where everybody was right, and `inconclusive` twice where everybody was wrong.
+
+```sh
+go test ./internal/tools/grade -run ThePanelGives -v -timeout 0 -panel-seed 401 -panel-seeds 40 -panel-rooms storm
+```
+
+Each ticket is asked twice on the same reports, with the threshold at 1,000 and with none. These are 93 seeds that nothing was tuned to, at `faff58b7`. Their relays have some 1,000 to 3,000 viewers, where a million's have 1,500.
+
+| rooms | seeds | tickets | another blame | only the panel names a culprit | only everybody does | they name different ones |
+| --- | --- | --- | --- | --- | --- | --- |
+| real storms on 20,000, with all reports in | 401 to 440 | 17,189 | 209 | 121 | 74 | 14 |
+| the same, as the tickets are asked | the same | 3,881 | 28 | 19 | 6 | 3 |
+| 9,000 in the wide mix, on shared relays | 201 to 230 | 5,811 | 16 | 14 | 1 | 1 |
+| 6,000 with providers, shared relays and pairs of faults | 301 to 323 | 322 | 3 | 0 | 3 | 0 |
+| all | | 27,203 | 256 | 154 | 84 | 18 |
+
+The simulator has a clear truth for 72 of the 256. Of those, the panel alone was right 53 times, everybody alone 17 times, and neither twice. The rest are borderline for the simulator too.
+Four storms have 150 of them. Those that I read, on other seeds, were nearly all of two faults that overlap, often the person's own and a shared one. The witnesses then say where to cut the episode, and 47 of them may put that a little elsewhere than 1,500 do.
+Asking everybody for each such ticket would close the gap, but they come in a storm, and a few a second would have every lane keep its rasters up again.
+
+Everybody was asked for 28 tickets. Other rooms were read for 9,752 in place of 7,329, where the prototype had 30 times as many.
+I had expected to scale several thresholds, and one was enough. Three of 47 hit by chance read as a shared link in 9 of some 5,500 tickets. It now takes seven of a panel, and 2 of the 27,203 gained one.
+
+## What it costs
+
+```sh
+freezeframe bench --participants 250000 --keynote 250000 --pack 100 --join-in-ramp --edges 2 --ramp 30s --warmup 25s --timelines 0 --seed 61 --tickets 30000 --profiles DIR
+```
+
+These are single runs on a machine with several times more to run than it had cores, so their waits mean nothing, and the last two refused 15 and 32% of their tickets. A ticket's CPU is the nodes' profiles, less those of a run with no tickets, over the tickets that were answered.
+
+| | ms a ticket | of which probes in lanes |
+| --- | --- | --- |
+| before, at `7bb5e6af` | 11.3 | 0.98 |
+| the panel, with its mixed lane scanned for each probe (`9cca427e`) | 10.4 | 1.05 |
+| with rasters for that lane too (`a957f88b`) | 3.8 | 0.15 |
+
+Most of the fall in the first column is not the panel's. The first two runs spent about a third of it on the observation `meanwhile`, which then asked for a grid of every relay, and the last also has [cheaper rounds](ticket-path.md) and quicker rasters.
+In the last run, 138 finals on the 250,000 had the digests of `diagnose`. None has been compared on a million.
+
+The second row was my wrong guess. I thought that the 512 picked sessions of the first lane were too few to need rasters. But a scan of them took four times as long as the 7,300 of the panel's own lane did with theirs.
+So a mixed lane's panel now has a roster of its own, and to the rest of the code it is a small lane.
+
+## What went wrong
+
+- **The count of everybody outlived its room.** It was kept for ten minutes by the room's id and the time, so a meeting under an erased room's id was told of the old one's audience, and late reports did not move it.
+  A sender's count is now read from its incident each time. Any other holds only while the room has as many reports, and as many late ones, for that time.
+- **A role can change on the way.** If a viewer's registration reaches only the home, and is repeated as a speaker's, a speaker would lie in a lane that probes leave out. The role that the home heard first now stands.
+
+## Under faults
+
+`go run ./test/faults --panel` builds the cluster with a threshold of 1,000, so that the harness's keynotes have a panel. With seed 611 and nine faults, 2,228 verdicts rested on one, and no digest differed from `diagnose`.
+It has not had a round of every fault, and it does not check `everybody`. With `--upgrade-from` it rightly complains of the verdicts that are put off during the upgrade.
+
+## Not done
+
+- A room that filled under 4.0.0 has not been timed. Each of its lanes decodes up to half of a block for the first probe on it.
+- A sender's ticket compares everybody, and on a million it meets cold lanes.
+- During an upgrade, a ticket could go to upgraded copies where each shard has one, and be final.
