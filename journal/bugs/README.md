@@ -318,6 +318,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [The desk took two inconclusive verdicts for one](desk-two-inconclusive-verdicts.md).
 - [Shared trouble did not wake a sender in another lane](sender-in-another-lane.md).
 - [The Kotlin client could not label a sender's mute or an unanswered request](kotlin-lacks-two-labels.md).
+- [An app that was killed during a write left a token on the disk](kotlin-draft-left.md).
 
 ## Sign-in, keys and tokens
 

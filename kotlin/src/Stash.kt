@@ -23,6 +23,7 @@ private const val DELIVERY_MS = 60_000L
  */
 internal class Stash(private val directory: File, private val options: Options, private val onProblem: (String) -> Unit) {
     private val own = File(directory, "${UUID.randomUUID()}$SUFFIX")
+    private val draft = File(directory, "unsent.draft")
 
     /** Returns whether all that the outbox holds is now stored. */
     fun write(token: String, outbox: Outbox): Boolean {
@@ -38,7 +39,6 @@ internal class Stash(private val directory: File, private val options: Options, 
         }
         return runCatching {
             directory.mkdirs()
-            val draft = File(directory, "unsent.draft")
             draft.outputStream().use { file -> GZIPOutputStream(file).use { it.write(content) } }
             Files.move(draft.toPath(), own.toPath(), ATOMIC_MOVE)
         }.onFailure { onProblem("reports cannot be stored: $it") }.isSuccess
@@ -55,6 +55,8 @@ internal class Stash(private val directory: File, private val options: Options, 
 
     /** Sends what sessions that have ended left behind. A [present] token that has just saved seconds one that has expired. */
     fun deliver(present: String? = null) {
+        // Writes run on this thread too, so a draft is from one that was cut short. It holds a token, and nothing else would remove it.
+        draft.delete()
         val files = directory.listFiles().orEmpty().filter { it.name.endsWith(SUFFIX) }.sortedByDescending { it.lastModified() }
         for ((newer, file) in files.withIndex()) {
             when {

@@ -185,6 +185,8 @@ func TestReportsOutliveAnAppThatIsKilledInTheBackground(t *testing.T) {
 	s.untilHidden(4)
 	killed.kill()
 	check(t, os.WriteFile(filepath.Join(dir, "damaged.unsent1"), []byte("no gzip"), 0o600))
+	// The kill leaves this behind if it comes during a write.
+	check(t, os.WriteFile(filepath.Join(dir, "unsent.draft"), []byte("cut short"), 0o600))
 	check(t, os.WriteFile(filepath.Join(dir, "the app's own"), nil, 0o600))
 	s.with(func() { s.forgetful = false })
 
