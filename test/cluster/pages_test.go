@@ -95,7 +95,7 @@ func TestTheCommandsOfTheZendeskPageLeadToAVerdict(t *testing.T) {
 	note := runScript(t, t.TempDir(), `trap 'kill $!; wait $!' EXIT`+"\n"+blocks[1]+blocks[2], "ZENDESK="+h.api, "CLIENT_ID="+desktest.ClientID,
 		"ZENDESK_CLIENT_SECRET="+desktest.ClientSecret, "FREEZEFRAME="+config.URLs[0], "FREEZEFRAME_KEY="+config.AgentKey,
 		"LISTEN="+h.listen, "WEBHOOK=http://"+h.listen+"/webhook", "PARTICIPANT="+person(anna), "WHEN="+r.frozeAt(time.UTC))
-	if !strings.Contains(note, strings.ReplaceAll(want.Sentence, "'", "&#39;")) || !strings.Contains(note, config.URLs[0]+"/#from=") {
+	if !strings.Contains(note, strings.ReplaceAll(want.Sentence, "'", "&#39;")) || !strings.Contains(note, config.URLs[0]+"/#complaint=freeze&amp;from=") {
 		t.Errorf("the note lacks a link, or %q", want.Sentence)
 	}
 }
