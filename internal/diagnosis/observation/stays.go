@@ -19,6 +19,24 @@ const handOverMs = 3000
 // removals are the words by which a left_reason says that the stay was ended for the person.
 var removals = []string{"removed", "kicked", "kick", "banned", "ejected", "evicted", "moderator", "duplicate", "replaced"}
 
+// impersonal are other words that platforms' reasons have.
+var impersonal = []string{"participant", "identity", "session", "user", "host", "by", "from", "out", "room"}
+
+// quotable returns what a verdict may quote of a left_reason, or "" if it tells of no removal.
+// Erasing a name leaves the reason, so one with a word that may be a name is cut to the word that tells.
+func quotable(reason string) string {
+	words := name.Parts(reason)
+	tells := slices.IndexFunc(words, func(word string) bool { return slices.Contains(removals, word) })
+	mayBeName := func(word string) bool { return !slices.Contains(removals, word) && !slices.Contains(impersonal, word) }
+	switch {
+	case tells < 0:
+		return ""
+	case slices.ContainsFunc(words, mayBeName):
+		return words[tells]
+	}
+	return reason
+}
+
 // stayOf is the time for which the backend has a session in the room.
 func stayOf(s *report.Session) clock.Span {
 	return clock.Span{From: s.JoinedAt, To: cmp.Or(s.LeftAt, s.JoinedAt+report.UnmeasuredStay)}
@@ -91,7 +109,8 @@ func (o *observer) blameAsJudged(f *found) {
 
 func (o *observer) removed() error {
 	for _, s := range o.Registrations {
-		if !slices.ContainsFunc(name.Parts(s.LeftReason), func(word string) bool { return slices.Contains(removals, word) }) {
+		reason := quotable(s.LeftReason)
+		if reason == "" {
 			continue
 		}
 		at := s.LeftAt
@@ -99,7 +118,7 @@ func (o *observer) removed() error {
 			at = extent(&o.Accounts[i]).To
 		}
 		if o.Span.Contains(at) {
-			o.note(verdict.Removed, clock.Instant(at), removedWords(o.self, s.LeftReason), verdict.OfBeingDropped, verdict.OfFailedJoin)
+			o.note(verdict.Removed, clock.Instant(at), removedWords(o.self, reason), verdict.OfBeingDropped, verdict.OfFailedJoin)
 			break
 		}
 	}

@@ -245,6 +245,16 @@ var blindSpots = map[verdict.Complaint]blindSpot{
 		advice: "Ask them to check which microphone is chosen, and its level.",
 		next:   "Please check which microphone is chosen, and its level.",
 	},
+	verdict.OfBeingDropped: {
+		what:   "why a stay ended",
+		advice: "Compare the end of their stay with that of the event, and look in the platform's log for who ended it.",
+		next:   "Please tell us what the app showed at that moment.",
+	},
+	verdict.OfFailedJoin: {
+		what:   "attempts to join that did not get as far as the room",
+		advice: "They were in the room for some of this time. Look in the platform's log for attempts that were refused.",
+		next:   "Please tell us what the app showed when you tried.",
+	},
 	verdict.OfNotSeen: {
 		what:   "what the camera's picture showed",
 		advice: "Ask them to check which camera is chosen, and that its lens is not covered.",

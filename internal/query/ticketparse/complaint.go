@@ -1,6 +1,7 @@
 package ticketparse
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"sync"
@@ -11,22 +12,69 @@ import (
 // noComplaint heads the phrases that only look like one.
 const noComplaint verdict.Complaint = "none"
 
-// complaintPhrases has the complaint of each phrase, by key. A key that only begins a longer phrase has "".
-var complaintPhrases = sync.OnceValue(func() map[string]verdict.Complaint {
-	phrases := map[string]verdict.Complaint{}
-	for head, phrase := range entries("complaints.txt") {
-		phrases[phrase] = verdict.Complaint(head)
-		for i, r := range phrase {
-			if _, listed := phrases[phrase[:i]]; r == ' ' && !listed {
-				phrases[phrase[:i]] = ""
-			}
+// phrasebook has what each phrase stands for, by key. A key that only begins a longer phrase has "".
+type phrasebook map[string]string
+
+func (b phrasebook) add(phrase, meaning string) {
+	b[phrase] = meaning
+	for i, r := range phrase {
+		if _, listed := b[phrase[:i]]; r == ' ' && !listed {
+			b[phrase[:i]] = ""
 		}
 	}
-	return phrases
+}
+
+// longest returns what the longest phrase that begins the words stands for, and its length. With none, that is "" and one word.
+func (b phrasebook) longest(words []string) (meaning string, length int) {
+	length = 1
+	for key, end := words[0], 1; ; key, end = key+" "+words[end], end+1 {
+		found, listed := b[key]
+		if found != "" {
+			meaning, length = found, end
+		}
+		if !listed || end == len(words) {
+			return meaning, length
+		}
+	}
+}
+
+// Two heads in synonyms.txt that the code knows.
+const leftOut, apologising = "filler", "apology"
+
+var synonyms = sync.OnceValue(func() phrasebook {
+	book := phrasebook{}
+	for head, phrase := range entries("synonyms.txt") {
+		book.add(phrase, head)
+	}
+	return book
 })
 
-// denials, just before a phrase, say that it did not happen.
-var denials = []string{"no", "not", "never", "didnt", "wasnt", "isnt", "without", "nothing", "kein", "keine", "nicht", "sans", "sin"}
+// plainly returns words with one form for all that mean the same, and without fillers.
+func plainly(words []string) (plain []string) {
+	for len(words) > 0 {
+		word, length := synonyms().longest(words)
+		if word != leftOut {
+			plain = append(plain, cmp.Or(word, words[0]))
+		}
+		words = words[length:]
+	}
+	return plain
+}
+
+var complaintPhrases = sync.OnceValue(func() phrasebook {
+	book := phrasebook{}
+	for head, phrase := range entries("complaints.txt") {
+		book.add(strings.Join(plainly(strings.Fields(phrase)), " "), head)
+	}
+	return book
+})
+
+var (
+	// denials, before a phrase, say that it did not happen.
+	denials = []string{"no", "not", "never", "didnt", "without", "nothing", "neither", "kein", "keine", "nicht", "sans", "sin"}
+	// carriers take a denial on to the next phrase: "didn't get kicked out", "no echo or delay".
+	carriers = []string{"get", "been", "have", "had", "see", "notice", "experience", "or", "nor"}
+)
 
 // Complaint returns the first thing that the ticket says went wrong, or "". It looks in the message that gives the time, and then in newer ones.
 func (t *Ticket) Complaint() verdict.Complaint {
@@ -68,24 +116,19 @@ func (m *message) mayBeName(i int) bool {
 
 // complaintIn returns the first complaint in the words of a clause that is not denied.
 func complaintIn(words []string) verdict.Complaint {
-	phrases := complaintPhrases()
-	for at := 0; at < len(words); at++ {
-		var complaint verdict.Complaint
-		length := 0
-		for key, end := words[at], at+1; ; key, end = key+" "+words[end], end+1 {
-			found, listed := phrases[key]
-			if found != "" {
-				complaint, length = found, end-at
-			}
-			if !listed || end == len(words) {
-				break
-			}
-		}
-		denied := at > 0 && slices.Contains(denials, words[at-1])
-		if complaint != "" && complaint != noComplaint && !denied {
+	var denied, apologises bool
+	for words = plainly(words); len(words) > 0; {
+		meaning, length := complaintPhrases().longest(words)
+		switch complaint := verdict.Complaint(meaning); {
+		case complaint == "":
+			denied = slices.Contains(denials, words[0]) || denied && slices.Contains(carriers, words[0])
+			apologises = apologises || words[0] == apologising
+		case complaint == noComplaint, complaint == verdict.OfDelay && apologises:
+		case denied && !slices.Contains(denials, words[0]): // "no freezing no sound" still tells of the second
+		default:
 			return complaint
 		}
-		at += max(0, length-1)
+		words = words[length:]
 	}
 	return ""
 }

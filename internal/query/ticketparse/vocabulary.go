@@ -169,7 +169,7 @@ type meaning map[kind]int
 // language is one file of the vocabulary, by key. A key that only begins a longer phrase has a nil meaning.
 type language map[string]meaning
 
-//go:embed vocabulary/*.txt places.txt gazetteer.txt callingcodes.txt countries.txt domains.txt everyday.txt work.txt complaints.txt
+//go:embed vocabulary/*.txt places.txt gazetteer.txt callingcodes.txt countries.txt domains.txt everyday.txt work.txt complaints.txt synonyms.txt
 var wordFiles embed.FS
 
 // languages has English first.
