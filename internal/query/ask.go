@@ -31,7 +31,11 @@ func (d *Service) AskParsed(ctx context.Context, t *ticketparse.Ticket, tz strin
 	if err != nil {
 		return nil, q.withStatus(err)
 	}
-	opt.Complaint = cmp.Or(opt.Complaint, t.Complaint())
+	if opt.Complaint == "" {
+		if opt.Complaint = t.Complaint(); opt.Complaint == verdict.OfFreeze {
+			opt.besideFreeze = t.ComplaintBeside(verdict.OfFreeze)
+		}
+	}
 	v, err := d.weigh(ctx, q, readings, opt)
 	if err != nil {
 		return v, apierr.About(q.withStatus(err), subjectOf(readings))

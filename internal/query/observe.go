@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -49,7 +50,11 @@ func (r *overheard) Round(q rules.Question) (rules.Answer, error) {
 }
 
 // observe adds the observations to the verdict of a hearing.
-func (d *Service) observe(ctx context.Context, h *hearing, v *verdict.Verdict, complaint verdict.Complaint) error {
+func (d *Service) observe(ctx context.Context, h *hearing, v *verdict.Verdict, opt Options) error {
+	complaint := opt.Complaint
+	if v.Side == verdict.None {
+		complaint = cmp.Or(opt.besideFreeze, complaint)
+	}
 	v.Reading.Complaint = complaint
 	// Whether the finding rests on the panel does not depend on whom an observation counts.
 	defer func(judged panelUse) { h.panel = judged }(h.panel)

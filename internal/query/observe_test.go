@@ -163,6 +163,16 @@ func TestObservationsTakeNoRoundOfAHealthyPersonsTicket(t *testing.T) {
 	}
 }
 
+func TestASecondComplaintIsAnsweredWhereThereWasNoFreeze(t *testing.T) {
+	v, err := talk{edit: withVoice}.rooms(t).Service().Ask(t.Context(), "Anna, room 1, 20:13: it froze and there was an echo", "UTC", query.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if v.Reading.Complaint != verdict.OfEcho || v.Unmeasured != "echo" {
+		t.Errorf("it is read as %q, and says %q", v.Reading.Complaint, v.Sentence)
+	}
+}
+
 func TestFreeTextIsReadForItsComplaint(t *testing.T) {
 	v, err := talk{edit: withVoice}.rooms(t).Service().Ask(t.Context(), "Anna, room 1, 20:13: there was an echo", "UTC", query.Options{})
 	if err != nil {

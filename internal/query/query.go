@@ -78,6 +78,8 @@ type Options struct {
 	Culprit string
 	// Complaint is what the verdict answers first. Free text is read for it, unless it is set.
 	Complaint verdict.Complaint `cbor:",omitempty"`
+	// besideFreeze is what else a text complains of. It is answered if there was no freeze, as that would be no all-clear.
+	besideFreeze verdict.Complaint
 	// At is when a free-text ticket was written, in Unix ms, or 0 for now.
 	At int64
 }

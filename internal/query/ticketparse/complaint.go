@@ -77,21 +77,24 @@ var (
 )
 
 // Complaint returns the first thing that the ticket says went wrong, or "". It looks in the message that gives the time, and then in newer ones.
-func (t *Ticket) Complaint() verdict.Complaint {
+func (t *Ticket) Complaint() verdict.Complaint { return t.ComplaintBeside(noComplaint) }
+
+// ComplaintBeside returns the first complaint of another kind than the given one, or "".
+func (t *Ticket) ComplaintBeside(but verdict.Complaint) verdict.Complaint {
 	for _, m := range slices.Concat([]*message{t.When.source}, t.When.newer) {
-		if complaint := m.complaint(); complaint != "" {
+		if complaint := m.complaint(but); complaint != "" {
 			return complaint
 		}
 	}
 	return ""
 }
 
-func (m *message) complaint() verdict.Complaint {
+func (m *message) complaint(but verdict.Complaint) verdict.Complaint {
 	var clause []string
 	for i := range m.tokens {
 		t := &m.tokens[i]
 		if t.pause >= comma {
-			if complaint := complaintIn(clause); complaint != "" {
+			if complaint := complaintIn(clause, but); complaint != "" {
 				return complaint
 			}
 			clause = clause[:0]
@@ -100,7 +103,7 @@ func (m *message) complaint() verdict.Complaint {
 			clause = slices.AppendSeq(clause, strings.FieldsSeq(t.key))
 		}
 	}
-	return complaintIn(clause)
+	return complaintIn(clause, but)
 }
 
 // mayBeName reports whether a word has a capital that its place does not explain, or is beside one: "room Echo", "Echo Lee".
@@ -114,8 +117,8 @@ func (m *message) mayBeName(i int) bool {
 	return t.pause == space || surnameFollows
 }
 
-// complaintIn returns the first complaint in the words of a clause that is not denied.
-func complaintIn(words []string) verdict.Complaint {
+// complaintIn returns the first complaint in the words of a clause that is not denied, and is of another kind than but.
+func complaintIn(words []string, but verdict.Complaint) verdict.Complaint {
 	var denied, apologises bool
 	for words = plainly(words); len(words) > 0; {
 		meaning, length := complaintPhrases().longest(words)
@@ -123,7 +126,7 @@ func complaintIn(words []string) verdict.Complaint {
 		case complaint == "":
 			denied = slices.Contains(denials, words[0]) || denied && slices.Contains(carriers, words[0])
 			apologises = apologises || words[0] == apologising
-		case complaint == noComplaint, complaint == verdict.OfDelay && apologises:
+		case complaint == noComplaint, complaint == but, complaint == verdict.OfDelay && apologises:
 		case denied && !slices.Contains(denials, words[0]): // "no freezing no sound" still tells of the second
 		default:
 			return complaint
