@@ -1,5 +1,7 @@
 # What a lane does for a ticket on a million viewers
 
+Shared stories have given way to [a table by sender, and kept counts](kept-counts.md).
+
 The aim was a ticket that costs at most twice as much on a million viewers as on 8,000, with every witness counted. That leaves about 15 µs for all of a ticket's questions to each of 123 lanes.
 **This entry does not reach it.** A lane's probes and grids take about 40 µs a ticket for each 8,192 sessions, or 5 ms on a million, on a machine that is saturated. The largest part grows with the stragglers, who are 2% of any room. No digest changed.
 

@@ -19,7 +19,7 @@ const (
 )
 
 // timeRealStorm plays the viewers and tickets of the load generator's real storm, one ticket at a time. With
-// --viewers 15000 that is one lane of the main job, which is asked just what each lane of the whole room is.
+// --viewers 15000 that is a quarter of the main job's room, and each lane is asked what one of the whole room's is.
 func timeRealStorm(dir string, t *table) error {
 	start := opening + int64(*stormAge)*60_000
 	during := world.Span{From: start, To: start + realStormMs}

@@ -20,7 +20,7 @@ type keptCounts struct {
 	byKey *simplelru.LRU[string, *keptCount]
 	// bytes is the memory of the counts, and limit the most that they may take.
 	bytes, limit int
-	// edits counts the changes of rows. The latest are logged by the first tick that they concern, so that
+	// edits counts the changes of rows that have been logged. That is by the first tick that they concern, so that
 	// the flood of reports on the present does not push out the few that bear on a probe of the past.
 	edits int
 	logs  [pageLength / logTicks]editLog
@@ -70,16 +70,13 @@ type keptCount struct {
 func (ks *keptCounts) noteEdit(t *table, slot uint32, tick int) {
 	log := &ks.logs[tick/logTicks]
 	if log.wantedFrom <= log.lacksBefore {
-		// No count can be mended from this log any more.
-		ks.edits++
-		log.lacksBefore = ks.edits
-		return
+		return // no count can be mended from this log any more
 	}
 	if log.logged < mostEdits {
 		log.latest = append(log.latest, edit{number: -1})
 	}
 	e := &log.latest[log.logged%mostEdits]
-	log.logged, log.lacksBefore = log.logged+1, max(log.lacksBefore, e.number+1)
+	log.logged, log.lacksBefore = log.logged+1, e.number+1
 	e.number, e.tick, e.slot = ks.edits, tick, slot
 	t.read(slot, &e.was)
 	ks.edits++
