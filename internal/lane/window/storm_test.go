@@ -138,6 +138,9 @@ func anyProbe(dice *rand.Rand, room *mix.Room, from int64) window.Probe {
 func TestAStormsProbesGetThePlainAnswers(t *testing.T) {
 	for seed, twist := range []mix.Twist{"", mix.Steps, mix.Tabs, mix.Unsynced} {
 		t.Run(cmp.Or(string(twist), "plain"), func(t *testing.T) {
+			if testing.Short() && twist != "" {
+				t.Skip("each twist takes as long as the plain storm")
+			}
 			t.Parallel()
 			const viewers, stepMs = 600, 1000
 			dice, storm := rand.New(rand.NewPCG(uint64(seed), 9)), world.Span{From: opening + 10_000, To: opening + 100_000}
