@@ -137,7 +137,12 @@ test("a provisional verdict says who it waits for and updates itself, but its pe
 });
 
 test("a provisional verdict is followed with wait, and no faster at a server that ignores it", async (t) => {
-  await play({ id: "9022", people: [host, { name: "Ida Holm", outage: [50, 58], withheld: [49, 100] }, ...crowd(2)] });
+  const room = await play({
+    id: "9022",
+    people: [host, { name: "Ida Holm", outage: [50, 58], withheld: [49, 100] }, ...crowd(2)],
+  });
+  // Her missing reports would keep provisional every later test's verdict that reads other rooms.
+  t.after(() => room.deliver(1));
   const agent = await signedIn(t);
   const asked: { at: number; params: URLSearchParams }[] = [];
   await agent.page.route("**/rooms/9022/verdict?*", async (route) => {
