@@ -7,3 +7,18 @@
 **Fix.** Eight run at once on any machine. No test's limits, timing or workload changed.
 
 **Test.** The package itself, with `-race`, which then passed on a machine with three to five times more work than cores.
+
+## It can still be starved from outside
+
+`TestRandomFaults/seed_0` once failed under the race detector on a machine that other work had filled. It took 206 s in place of 27 s, and one write got "is not the leader" for its whole minute.
+
+The first guess was a proposal that is never answered, or a client that is stuck on an old leader. So the test was run in many processes on one core, with the copies' state printed for any write that took 25 s.
+
+| the test took | the slowest writes |
+| --- | --- |
+| 26 to 61 s | none was near its minute |
+| 85 to 220 s, in 56 runs over four seeds | over 100 took 25 to 60 s, with no gap below the limit. Three failed, in two runs of seed 3, with the same message |
+
+The states that were read showed copies that had just started and were electing, or a leader that had just been found. None was stuck. The failed writes spanned a power cut of all the nodes, after which they needed 47 to 49 s to be ready, where they usually need about one. A write's minute also runs while the test keeps the nodes down.
+
+The test is unchanged, and needs a machine on which it takes under about 150 s.
