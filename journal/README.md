@@ -70,6 +70,7 @@ Their figures cannot be measured again on the very same code.
 - [pace](pace.md): The server sets how many reports a client sends in one message. *Superseded by [waking](waking.md).*
 - [waking](waking.md): Healthy clients gather their reports by default, and are woken when needed. *Partly superseded by [whom-to-wake](whom-to-wake.md) and [gatherers](gatherers.md).*
 - [whom-to-wake](whom-to-wake.md): Which sessions a ticket or a fault wakes.
+- [reports-in-a-fault](reports-in-a-fault.md): A keynote's open incident is followed on its panel.
 - [ingest-cost](ingest-cost.md): What a report costs between the edge and its copies.
 - [apply](apply.md): What applying a report costs each copy. *Partly superseded by [packed-runs](packed-runs.md).*
 - [packed-runs](packed-runs.md): A session is touched once for a whole run of its reports.
@@ -133,6 +134,7 @@ Their figures cannot be measured again on the very same code.
 - [overload](overload.md): An overload of reports must not feed itself.
 - [read-overload](read-overload.md): Neither must an overload of tickets.
 - [admission](admission.md): Which tickets are let in, so that a storm does not stop a small room's.
+- [one-budget](one-budget.md): Tickets give way to reports, a full queue holds a stream back, and one budget shares the cores.
 - [tickets-on-a-starved-node](tickets-on-a-starved-node.md): How tickets fare on a node with a third of a core.
 - [no-wait-in-apply](no-wait-in-apply.md): A slow seal does not hold up the log.
 - [slow-entries](slow-entries.md): How large an entry a gateway gives a slow shard. *Partly superseded by [entries-in-flight](entries-in-flight.md).*
