@@ -17,7 +17,7 @@ In `TestQuestionsDoNotComeBetweenTheReportsOfAnEntry`, four readers that each ho
 | --- | --- |
 | Apply keeps the lock through an entry | Not built. A shard takes hundreds of entries a second, and would still wait for the longest question before each. Apply also takes that lock in other ways, so it would have to be reentrant |
 | questions read a snapshot | Not built. It is the cure for the longest question too, but every structure of a lane would have to be copied on write |
-| **once Apply has had to wait, questions wait outside the lock until its batch of entries ends** | The batch grows with the wait, as in a group commit. It may keep the lanes for three times as long as it waited, so questions get a quarter of the time in a flood of reports |
+| **once Apply has had to wait, questions wait outside the lock until its batch of entries ends** | The batch grows with the wait, as in a group commit. It may keep the lanes for three times as long as it waited, so questions get a quarter of the time in a flood of reports. At first that was checked only between entries, which let a short question wait for all of a long one |
 
 **2. Any stall of a second was a refusal.** A gateway's queue holds 1.5 s of what its shard has lately taken, and that shrinks by half with each entry that the leader refuses.
 A burst can do the same, and probably did so outside the measured time: when the benchmark plays the room's past, or all stragglers send their backlog as the room closes. Each refused client then waited, said Hello, and sent all that it held.

@@ -28,6 +28,9 @@ type precedence struct {
 
 // lockInApply locks a lane for Apply, where the unlocking is not deferred.
 func (s *Shard) lockInApply(h *held) {
+	if s.precedence.isOver() {
+		s.precedence.end()
+	}
 	if !h.mu.TryLock() {
 		s.precedence.lock(h)
 	}
@@ -46,11 +49,19 @@ func (p *precedence) lock(h *held) {
 	p.waited += time.Since(asked)
 }
 
+// isOver is also asked within an entry, or a question that has cost Apply a moment would wait for all the rest of a long one.
+func (p *precedence) isOver() bool {
+	return p.ended != nil && time.Since(p.began) >= (1+precedencePerWait)*p.waited
+}
+
 // afterEntry ends the precedence, unless more entries follow and it has time left.
 func (p *precedence) afterEntry() {
-	if p.ended == nil || p.inBatch && time.Since(p.began) < (1+precedencePerWait)*p.waited {
-		return
+	if p.isOver() || p.ended != nil && !p.inBatch {
+		p.end()
 	}
+}
+
+func (p *precedence) end() {
 	for _, h := range p.lanes {
 		h.mu.applyFirst.Store(nil)
 	}
