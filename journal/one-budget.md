@@ -68,6 +68,8 @@ Most tickets got no answer in time, and the generator shared one core with the e
 At full size on an idle machine, `90836312` refused no report with seed 402. The storm among 1.5 million has not been run again.
 My own run at full size showed nothing, since other work made the generator up to four minutes late.
 
+The overload trial's `both` and `streams` passed in one run, at a load average of over 200. They accepted 150 and 203% of the capacity that they had measured, which that load had made low. The other eight scenarios were not run.
+
 ## What is left
 
 - The gates of the HTTP API, the leader's window and the monitor's turns are still limits of their own. Registrations and the rules' work at a gateway take no place in the budget.

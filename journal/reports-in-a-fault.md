@@ -7,7 +7,7 @@ It judged the open case on everybody every 2 s, and hedging sent its questions t
 
 ## Method
 
-The standard mix on one room of 60,000, packed 100 to a connection, with no tickets or timelines, and a fault of the host through the measured minute. The generator was patched to inject that one fault, and to ask nothing.
+The standard mix on one room of 60,000, packed 100 to a connection, with no tickets or timelines, and one shared fault, which the seed picks, through the measured minute. The generator was patched to inject that one fault, and to ask nothing.
 Three nodes, an edge and the generator shared four cores of a busy virtual machine, so the figure is the nodes' CPU time for each report.
 
 ## Each change
@@ -21,7 +21,15 @@ One run each, seed 7. Other work on tickets landed between the rows.
 | open cases on the panel, and a quick path for signs | 15.0 | answers 1.6, and votes and notes 1.5. So the quick path is about 0.5 of the gain |
 | everybody's counts only from the leaders | 12.3 | making windows fell from 3.6 to 1.5 |
 
-RESULTS
+That is 0.60 of release 4.0.0's, but on the seed that I worked with. **On two new seeds the target of 0.6 was missed.** Each pair ran one after the other, at `d8ea0e29`:
+
+| µs a report | release 4.0.0 | now | ratio |
+| --- | --- | --- | --- |
+| seed 8, the fault's minute | 13.7 | 10.6 | 0.77 |
+| seed 9, the fault's minute | 14.7 | 10.9 | 0.74 |
+| seed 9, with the three minutes after it | 8.7 | 8.3 | 0.95 |
+
+The new code costs about the same on all three seeds, and the old one far less on these two. I did not find out why. In those three later minutes the nodes took 0.44 cores against 0.40, perhaps for the counts of everybody.
 
 **The panel.** A room of several lanes is followed on [its panel](../docs/large-rooms.md), whatever its size, and the counts are scaled up and marked.
 An estimate may only open an incident or follow it. Everybody is counted when one would end, resume or be withdrawn, and when the case closes.
