@@ -70,6 +70,7 @@ Their figures cannot be measured again on the very same code.
 - [pace](pace.md): The server sets how many reports a client sends in one message. *Superseded by [waking](waking.md).*
 - [waking](waking.md): Healthy clients gather their reports by default, and are woken when needed. *Partly superseded by [whom-to-wake](whom-to-wake.md) and [gatherers](gatherers.md).*
 - [whom-to-wake](whom-to-wake.md): Which sessions a ticket or a fault wakes.
+- [reports-in-a-fault](reports-in-a-fault.md): A keynote's open incident is followed on its panel.
 - [ingest-cost](ingest-cost.md): What a report costs between the edge and its copies.
 - [apply](apply.md): What applying a report costs each copy. *Partly superseded by [packed-runs](packed-runs.md).*
 - [packed-runs](packed-runs.md): A session is touched once for a whole run of its reports.
@@ -92,7 +93,8 @@ Their figures cannot be measured again on the very same code.
 - [windows-on-demand](windows-on-demand.md): Which lanes keep their windows current. *Partly superseded by [packed-runs](packed-runs.md).*
 - [polls](polls.md): Tickets that ask the same question share one count. *Partly superseded by [rasters](rasters.md).*
 - [rasters](rasters.md): Rasters make a probe cheap when no other ticket shares it. *Partly superseded by [totals-by-story](totals-by-story.md).*
-- [totals-by-story](totals-by-story.md): A lane adds up groups of like sessions, and not each member.
+- [totals-by-story](totals-by-story.md): A lane adds up groups of like sessions, and not each member. *Partly superseded by [kept-counts](kept-counts.md).*
+- [kept-counts](kept-counts.md): A raster outlives seals and keeps its counts, since a storm asks few distinct probes.
 - [reads-without-a-leader](reads-without-a-leader.md): A ticket reads from any two copies, without the leader.
 - [owners-of-votes](owners-of-votes.md): A ticket asks the owner of a relay's votes, and not every shard.
 - [ticket-cpu](ticket-cpu.md): Where a ticket's CPU goes.
@@ -133,6 +135,7 @@ Their figures cannot be measured again on the very same code.
 - [overload](overload.md): An overload of reports must not feed itself.
 - [read-overload](read-overload.md): Neither must an overload of tickets.
 - [admission](admission.md): Which tickets are let in, so that a storm does not stop a small room's.
+- [one-budget](one-budget.md): Tickets give way to reports, a full queue holds a stream back, and one budget shares the cores.
 - [tickets-on-a-starved-node](tickets-on-a-starved-node.md): How tickets fare on a node with a third of a core.
 - [no-wait-in-apply](no-wait-in-apply.md): A slow seal does not hold up the log.
 - [slow-entries](slow-entries.md): How large an entry a gateway gives a slow shard. *Partly superseded by [entries-in-flight](entries-in-flight.md).*

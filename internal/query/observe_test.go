@@ -91,6 +91,13 @@ func TestAVerdictAnswersTheComplaintFirst(t *testing.T) {
 			edits: []reportEdit{edited("Anna", 39, 40, func(r *report.Report) { r.Last = report.True }), edited("Anna", 40, 100, nil)},
 			again: report.Session{LeftAt: at(40), Remark: report.Remark{LeftReason: "PARTICIPANT_REMOVED"}},
 			kinds: "removed", sentence: `No freeze, but Anna's stay was ended for them, with the reason "PARTICIPANT_REMOVED".`, reply: "ended from our side"},
+		{name: "a removal whose reason has a name", who: "Anna", complaint: verdict.OfBeingDropped,
+			again: report.Session{LeftAt: at(40), Remark: report.Remark{LeftReason: "Kicked by Helga Stein"}},
+			kinds: "removed", sentence: `No freeze, but Anna's stay was ended for them, with the reason "kicked".`, reply: "ended from our side"},
+		{name: "being thrown out with no reason given", who: "Anna", complaint: verdict.OfBeingDropped, again: report.Session{LeftAt: at(40)},
+			sentence: "The reports do not measure why a stay ended, so they show only that Anna had no freeze.", reply: "cannot rule out"},
+		{name: "a failed join of somebody who got in later", who: "Anna", complaint: verdict.OfFailedJoin,
+			sentence: "The reports do not measure attempts to join that did not get as far as the room, so they show only that Anna had no freeze.", reply: "cannot rule out"},
 		{name: "an ordinary leaving", who: "Anna",
 			edits: []reportEdit{edited("Anna", 39, 40, func(r *report.Report) { r.Last = report.True }), edited("Anna", 40, 100, nil)},
 			again: report.Session{LeftAt: at(40), Remark: report.Remark{LeftReason: "CLIENT_INITIATED"}}, sentence: "No episode: "},
@@ -153,6 +160,16 @@ func TestObservationsTakeNoRoundOfAHealthyPersonsTicket(t *testing.T) {
 		if _, err := query.New(counted, rooms.End).Verdict(t.Context(), "1", who, clock.Span{From: at(10), To: at(80)}, query.Options{}); err != nil || rounds != want {
 			t.Errorf("%s: %d rounds and %v, want %d", who, rounds, err, want)
 		}
+	}
+}
+
+func TestASecondComplaintIsAnsweredWhereThereWasNoFreeze(t *testing.T) {
+	v, err := talk{edit: withVoice}.rooms(t).Service().Ask(t.Context(), "Anna, room 1, 20:13: it froze and there was an echo", "UTC", query.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if v.Reading.Complaint != verdict.OfEcho || v.Unmeasured != "echo" {
+		t.Errorf("it is read as %q, and says %q", v.Reading.Complaint, v.Sentence)
 	}
 }
 
