@@ -27,6 +27,14 @@ type stormTicket struct {
 	from, to, askedAt int64
 }
 
+// skipIfShort leaves a large room out of the short run, which is the race detector's and would take minutes over it.
+func skipIfShort(t *testing.T) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("a large room")
+	}
+}
+
 // replayOfSeats has only the first few seats of a mix, and one more.
 func replayOfSeats(m *mix.Mix, first, further int) *replay {
 	r := &replay{Rooms: offline.New(offline.Options{})}
@@ -105,6 +113,9 @@ func TestFirstAnswersInAStorm(t *testing.T) {
 	} {
 		t.Run(c.situation, func(t *testing.T) {
 			t.Parallel()
+			if c.seats > 60 {
+				skipIfShort(t)
+			}
 			if v := c.ticket.judge(t, c.seats); v.Culprit != c.culprit && (!c.mayDoubt || v.Side != verdict.Inconclusive) {
 				t.Errorf("[%s] %s The culprit is %s", v.Branch, v.Sentence, c.culprit)
 			}
@@ -113,6 +124,7 @@ func TestFirstAnswersInAStorm(t *testing.T) {
 }
 
 func TestFaultsThatMeetAreNotMistakenForEachOther(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	for _, c := range []struct {
 		situation, kind string
@@ -133,6 +145,7 @@ func TestFaultsThatMeetAreNotMistakenForEachOther(t *testing.T) {
 
 // A relay's outage inside a provider's fault books loss to senders whose uplinks are well.
 func TestARelaysOutageAmongManyFailedLinesGivesNoSenderAnIncident(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	for seed, sender := range map[uint64]string{12000015: "u-280001000", 12000019: "u-120001000"} {
 		r := newReplay(kindsOf(t, "provider-and-relay")[0].Build(seed, scenario.Options{NoTags: true}), offline.Options{})
@@ -153,6 +166,7 @@ func TestARelaysOutageAmongManyFailedLinesGivesNoSenderAnIncident(t *testing.T) 
 
 // The relay cuts off half of its people, and a speaker is among them.
 func TestARelayThatFailsHalfOfACrowdAndItsSenderIsBlamed(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	const start = scenario.DefaultStart
 	m, err := mix.New(mix.Config{Seed: 1, Start: start, Length: 150 * time.Second, Seats: 11_000, Keynote: 9000, Relays: 6, Wide: true})

@@ -9,6 +9,7 @@ import (
 
 // The manual has its readers play this room at whatever time it is. Its sender's loss is too thin for most single reports to show.
 func TestTheManualsRoomIsJudgedRightWheneverItOpens(t *testing.T) {
+	skipIfShort(t)
 	t.Parallel()
 	const first, starts = 1_799_564_479_800, 250
 	for start := int64(first); start < first+starts; start++ {
