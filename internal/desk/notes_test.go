@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 	"unicode/utf8"
 
@@ -146,6 +147,8 @@ func TestAnOverdueFinalIsAwaitedAtTheClusterAndNotPolled(t *testing.T) {
 					return r.judge(apiclient.Ticket{})
 				}
 				r.start()
+				// If the first sweep found the ticket, its webhook could come during the first look, and would rightly cause another.
+				synctest.Wait()
 				id := r.submit(complaint)
 				r.pass(205 * time.Second)
 				r.expect(id, "the viewer", "the relay")

@@ -58,6 +58,10 @@ func TestHeldBackReportsAreRefusedBeforeTheirClientWouldLeave(t *testing.T) {
 		first.sync()
 		second.send(rows(reports("a", 30, 30)))
 		second.wantRefusal(apierr.Overloaded, wire.Retry)
+		// The refusal raises everybody's pace, which the first hears of when its ack is next due.
+		if f := first.want(wire.SetPace); f.Pace != busyPace {
+			r.Errorf("got %+v", f)
+		}
 		release()
 		first.wantAck(30)
 		r.wantSaved(1, reports("a", 0, 30))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/diagnosis/incident"
+	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/server/node"
 )
@@ -26,9 +27,10 @@ func TestALargeRoomsIncidentIsEstimatedAndThenCounted(t *testing.T) {
 		t.Fatalf("the estimate is %+v", estimate)
 	}
 	var stored []incident.Incident
-	c.eventually("the monitor has stored the incident", func() bool {
+	// While the reports arrive, the monitor may store a provisional count of those that it has.
+	c.eventually("the monitor has stored the closed incident", func() bool {
 		stored, _ = router.IncidentsAt(c.ctx, subject, m.span())
-		return len(stored) > 0
+		return len(stored) > 0 && stored[0].Status != verdict.Provisional
 	})
 	if got := stored[0]; got.ID != estimate.Incidents[0].ID || got.Estimated || got.Affected != m.people-1 {
 		t.Errorf("the incident is %+v, and its estimate %+v", got, estimate.Incidents[0])

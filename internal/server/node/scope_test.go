@@ -35,7 +35,7 @@ func TestALaterRoundSkipsTheLanesThatCannotAddToItsAnswer(t *testing.T) {
 			return !apierr.Is(err, apierr.Overloaded)
 		})
 		check(t, err)
-		a.Watermark = 0 // it moves
+		a.Watermark, a.Expired = 0, 0 // they move with the clock
 		return a
 	}
 
