@@ -17,7 +17,9 @@ import (
 
 // sendersFaultCameFirst: most of that sample lost this sender while they still got the others well, and lost those only later.
 func sendersFaultCameFirst(f *facts) bool {
-	if !senderOnOtherRelay(f) || !senderLostPackets(f) || !sendersRelaysViewersAloneLostAnother(f) {
+	// An outage is booked only once it is over. Until then, the sender's unanswered checks show it.
+	sendersLineFailed := senderLostPackets(f) || f.Outage && senderUnanswered(f)
+	if !senderOnOtherRelay(f) || !sendersLineFailed || !sendersRelaysViewersAloneLostAnother(f) {
 		return false
 	}
 	var first votes
@@ -61,8 +63,12 @@ func sendersRelaysViewersAloneLostAnother(f *facts) bool {
 
 // fromTheStart leaves out those of a session's reports that end before the episode, and those that are too long to date it.
 func (f *facts) fromTheStart(reports []account.Placed) []account.Placed {
+	start := f.CoreSpan().From - f.ErrMs
+	if f.Midway {
+		start -= 2 * episode.LongMs // the viewer came too late to see it begin
+	}
 	return slices.DeleteFunc(slices.Clone(reports), func(r account.Placed) bool {
-		return r.At.End+int64(r.At.Err)+f.ErrMs <= f.CoreSpan().From || r.Interval().Length() > sameStartMs
+		return r.At.End+int64(r.At.Err) <= start || r.Interval().Length() > sameStartMs
 	})
 }
 
