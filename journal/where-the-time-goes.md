@@ -99,3 +99,48 @@ A later comparison ran the two builds in turn on one idle machine, with nothing 
 
 The new build took 91 to 111 ms of CPU a ticket, the reports' own cost included, and its median waits were 80, 141 and 253 ms. It refused reports 1,301, 638 and 1,702 times, all but 289 of them outside the measured time.
 Seed 202 gave two wrong verdicts among the tickets that are left out.
+
+## After the work on probes, polls and the budget
+
+These are single runs of the same command with seed 402, each on an otherwise idle machine of that kind. The second differs from the first mostly by [kept counts](kept-counts.md), but also by fixes of the rules, a cheaper census and [the monitor's estimates](reports-in-a-fault.md).
+
+| | the limit | `90836312` | `5408ecc2` |
+| --- | --- | --- | --- |
+| right at once | | 99.50% | 99.78% |
+| calls refused, and reports | | 113, 0 | 0, 0 |
+| a typical first answer | about 2 ms | 63 ms | 22 ms |
+| the slowest 1% | about 2 ms | 1,049 ms | 594 ms |
+| cores of the nodes and edges | 1.5 | 6.1 | 4.6 |
+| CPU a ticket, over the 1.3 cores of other seeds with no tickets | 1.6 ms | 78 ms | 53 ms |
+| **node 0, 1, 2:** cores computing | | 1.8, 2.3, 1.3 | 0.9, 1.3, 1.6 |
+| cores in the kernel | | 0.10, 0.11, 0.09 | 0.13, 0.14, 0.14 |
+| threads waiting for a core | 0 | 2.3, 2.5, 2.1 | 1.2, 1.3, 1.4 |
+| share of the time that the log syncs | | 7 to 8% | 5% |
+| share of the nodes' CPU in the lanes' answers | | 66% | 52% |
+| of that, in making rasters | | 13% | 17% |
+| in counting from them | | 24% | 18% |
+| in scanning without one | | 17% | 2% |
+| in judging | | 12% | 16% |
+
+The slowest 1% still waited for cores, in bursts: 120 of the first run's 147 came while a shared fault was on or just over. Three in five were free text, which is a third of all tickets and often needs a second request.
+
+A third run, at `2e2b8efc` with a node paused, met a host that kept its cores waiting for 1,607 core-seconds, so its waits say little. It had 99.73% right and none wrong, and none of 239 digests differed from `diagnose`.
+There [a keynote's probes stayed with one copy](ticket-path.md), which took the making of rasters to 10%, but one node then computed on 2.1 cores and the others on 0.7 and 1.2. Spreading the lanes' usual copies over all three is untried.
+
+### The million
+
+This is the manual's command with seed 401, one run each. A run at `2e2b8efc` was on that crowded host, and answered almost nothing.
+
+| | `90836312` | `19f19493` |
+| --- | --- | --- |
+| tickets refused | 78% | 67% |
+| the median and p99 of the others | 1.4 s, 4.3 s | 1.1 s, 2.7 s |
+| cores of the nodes, the edges and the load | 18.5, 2.5, 7.5 | 17.9, 2.6, about 7.5 |
+| threads of a node that wait for a core | 11 to 13 | 11 |
+| share of the nodes' CPU in the lanes' answers | 28% | 32% |
+| in sealing and applying | 22% | 28% |
+| in serving HTTP, with the judging | 20% | 12% |
+
+Choosing among namesakes was 8% in the first run, and is gone from the second. Judging is then 2 ms an answered ticket, so that is no longer the limit.
+Nearly all refusals come from the room's share of a gateway's places, which each ticket holds for a second while it waits. What it waits for was not measured. The census, which needs every lane, is the first suspect.
+Lanes outside the panel also still do work for questions: 7% in bringing windows up to date, 5.5% in tolls and 4.6% in counts of the crowd. Relays' totals take another 5%.
