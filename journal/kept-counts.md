@@ -47,6 +47,7 @@ A count first takes everybody as if they had had no sign, and then corrects the 
 A raster keeps about 400 counts. Before a row changes, its old story goes to one of 16 logs, by the first tick that changes. A count is mended from the logs of its own ticks, so the present does not push the past out.
 
 At a seal the raster looks through the new block for what its rows lack. That is safe only if the set that has gone took nothing back. A stretch's set says that it lasts. For any other, the raster tells those sessions again from all sets.
+It holds on to the block until those rows are mended. It [once let go of a block that had no stored windows](bugs/raster-forgets-small-block.md).
 The few waiting reports that may still move are in the rows too, and each probe compares their list with the last.
 
 The first question on a cold copy needed about 100 ms to make the stretch's windows, and Apply waited. That now goes in slices of 8,192 reports, and Apply gets the lane between them.

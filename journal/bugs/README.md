@@ -70,6 +70,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [One fault inside another got a healthy relay blamed, or left a failed one in doubt](one-fault-inside-another.md).
 - [A relay that people could not connect to was cleared](relay-lets-nobody-in.md).
 - [A sender's count of lost packets was taken for their uplink's](senders-count-taken-for-the-uplink.md).
+- [A raster forgot the stragglers of a small block](raster-forgets-small-block.md).
 
 ## Finality and the lateness allowance
 

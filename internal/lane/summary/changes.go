@@ -66,5 +66,5 @@ func (s *Set) ChangesSince(seen int) (_ []Change, nowSeen int, complete bool) {
 	return c.log[seen-c.dropped:], nowSeen, true
 }
 
-// Open reports whether the set can take more reports.
+// Open reports whether the set has the form that can take more reports. Sealed says whether it may get any.
 func (s *Set) Open() bool { return s.open != nil }

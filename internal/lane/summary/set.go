@@ -164,7 +164,13 @@ func (s *Set) Lasting() bool { return s.lasting }
 func (s *Set) KeepAs(block uint64) { s.serial = SerialOf(block) }
 
 // SerialOf returns the Serial of a block's set.
-func SerialOf(block uint64) uint64 { return 1<<63 | block }
+func SerialOf(block uint64) uint64 { return blockSerial | block }
+
+// blockSerial is set in the serial of a block's set, and in no other.
+const blockSerial = 1 << 63
+
+// Sealed reports whether the set will never change. A block's set that was worked out from its reports is Sealed, though it is Open too.
+func (s *Set) Sealed() bool { return !s.Open() || s.serial&blockSerial != 0 }
 
 // Serial tells a kept set from all others. It is 0 for one that nothing may be cached of.
 func (s *Set) Serial() uint64 { return s.serial }

@@ -40,10 +40,10 @@ func (l *cachingLane) Windows(need *summary.Need) ([]*summary.Set, error) {
 
 func (l *cachingLane) Outline(ends clock.Span) (stored []uint64, unsealed []*summary.Set, known bool) {
 	for _, s := range summary.Within(l.sets, ends) {
-		if s.Open() {
-			unsealed = append(unsealed, s)
-		} else {
+		if s.Sealed() {
 			stored = append(stored, s.Serial())
+		} else {
+			unsealed = append(unsealed, s)
 		}
 	}
 	return stored, unsealed, true
@@ -103,7 +103,10 @@ func TestRastersGiveTheAnswersOfScans(t *testing.T) {
 				whole.add(t, 0, &batch[i])
 			}
 			if dice.IntN(12) == 0 {
-				live.sets[open] = sealed(t, live.sets[open])
+				// Every other block is stored without windows, so its set is worked out from its reports and stays Open.
+				if open%2 == 0 {
+					live.sets[open] = sealed(t, live.sets[open])
+				}
 				live.sets[open].KeepAs(uint64(open))
 				live.sets = append(live.sets, keptSet())
 			}

@@ -11,7 +11,7 @@ import (
 
 // holdings is the sets that a lane has of a page.
 type holdings struct {
-	// serials has those of all the kept sets, in order. Unless whole is set, kept has only the open ones.
+	// serials has those of all the kept sets, in order. Unless whole is set, kept has only those that are not Sealed.
 	serials []uint64
 	kept    []*summary.Set
 	whole   bool
@@ -62,7 +62,7 @@ func (x *raster) catchUp(r *roster.Roster, h *holdings, until int64) readiness {
 	// Unless the holdings are whole, they have only the last of the sources.
 	sources := x.sets[len(x.sets)-len(h.kept):]
 	for i, s := range h.kept {
-		if !s.Open() {
+		if s.Sealed() {
 			continue
 		}
 		open := mapped{s, sources[i].mapping}
@@ -109,7 +109,8 @@ func (x *raster) exchangeSets(h *holdings) readiness {
 		}
 		x.noteMissing(fresh)
 		x.follow(fresh)
-		if !s.Open() && x.stalest > 0 {
+		// Later holdings may not be whole, and would then lack the block from which the stale rows must be mended.
+		if s.Sealed() && x.stalest > 0 {
 			x.sealed = append(x.sealed, fresh)
 		}
 	}

@@ -27,7 +27,7 @@ type raster struct {
 	// apart has the senders whose tracks are not joined.
 	apart senderSet
 	sets  []source
-	// sealed has the stored sets that have been added since it was made, for as long as stale rows may need them.
+	// sealed has the blocks' sets that have been added since it was made, for as long as stale rows may need them.
 	sealed []mapped
 	// passing is what the sets that are not kept said of the page when they were last read. They may take that back.
 	passing, sparePassing []passingInterval
@@ -42,12 +42,12 @@ type raster struct {
 	kept      keptCounts
 }
 
-// source is one of a raster's kept sets. Of an open one it has the mapping, and how many of its changes have been seen.
+// source is one of a raster's kept sets. Unless that is Sealed, it has the mapping, and how many of its changes have been seen.
 type source struct {
 	*mapping
 	serial  uint64
 	changes int
-	// revocable is the set itself, if it is open and not Lasting. Any other is large, and must not be held after its seal.
+	// revocable is the set itself, if it is neither Sealed nor Lasting. Any other is large, and must not be held after its seal.
 	revocable *summary.Set
 }
 
@@ -81,7 +81,7 @@ func newRaster(p page, apart senderSet, relays *relayNames, r *roster.Roster, h 
 // follow adds a set to the sources. What it says now must be in the rows, or be noted as stale.
 func (x *raster) follow(s mapped) {
 	known := source{serial: s.set.Serial()}
-	if s.set.Open() {
+	if !s.set.Sealed() {
 		known.mapping = s.mapping
 		_, known.changes, _ = s.set.ChangesSince(0)
 		if !s.set.Lasting() {
