@@ -23,7 +23,7 @@ var (
 	ruleRelayDied       = rule{name: "relay-abandoned", sentence: "Relay {relay}: it failed and its sessions moved to another, and {audience} lost {whose} {media}."}
 	ruleRelayRooms      = rule{name: "relay-other-rooms", sentence: "Relay {relay}: {audience} lost {whose} {media}, and {rooms hit} on {relay} were hit at the same time."}
 	ruleRelayOverloaded = rule{name: "relay-overloaded", sentence: "Relay {relay}: {audience} lost {whose} {media} while the round trips to it rose for most of those on it."}
-	ruleRelayStopped    = rule{name: "relay-stopped", sentence: "Relay {relay}: {audience} lost {whose} {media} while it answered none of those on it."}
+	ruleRelayStopped    = rule{name: "relay-stopped", sentence: "Relay {relay}: {audience} lost {whose} {media} while it left the checks of others on it unanswered."}
 	ruleRelayLossy      = rule{name: "relay-lossy", sentence: "Relay {relay}: {audience} lost {whose} {media} while it left many checks unanswered, of most of those on it."}
 	ruleRelayLostTwice  = rule{name: ruleRelayLossy.name, sentence: "Relay {relay}: {audience} lost {whose} {media}, whose packets went missing on the way in to it and again on the way out."}
 	ruleRelayWithheld   = rule{name: "relay-withheld", sentence: "Relay {relay}: it did not deliver {whose} {media} to {viewer}, whose link carried other tracks with no loss or delay."}

@@ -181,7 +181,7 @@ func TestARelayThatFailsHalfOfACrowdAndItsSenderIsBlamed(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if v.Culprit != "sin-1000" {
+	if v.Culprit != "sin-1000" || strings.Contains(v.Sentence, "answered none") {
 		t.Errorf("[%s] %s", v.Branch, v.Sentence)
 	}
 }
