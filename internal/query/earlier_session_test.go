@@ -1,10 +1,10 @@
 package query_test
 
 import (
+	"strings"
 	"testing"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
-	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/report"
@@ -23,17 +23,27 @@ func TestSomebodyWhoseEarlierSessionIsAwaitedIsNotCalledAbsent(t *testing.T) {
 		r.Seq -= 50
 		orPanic(0, rooms.AddReport("1", second.ID, &r))
 	}
-	for want, awaited := range map[verdict.Side][]scan.Member{
-		verdict.Inconclusive: {{Session: first.ID, Participant: first.Participant, From: first.JoinedAt, To: first.JoinedAt + 1, Open: true}},
-		verdict.None:         {{Session: "s-Bob", Participant: "u-Bob", From: first.JoinedAt, To: first.JoinedAt + 1, Open: true}},
-	} {
+	ask := func(awaited ...scan.Member) *verdict.Verdict {
 		service := query.New(tampered{rooms, func(_ *scan.Question, a *scan.Answer) error {
 			a.Watermark, a.Coverage.Awaited, a.Coverage.Named = first.JoinedAt, len(awaited), awaited
 			return nil
 		}}, rooms.End)
-		v := orPanic(service.Verdict(t.Context(), "1", "u-Dora", clock.Span{From: at(10), To: at(40)}, query.Options{}))
-		if v.Side != want {
-			t.Errorf("while %s is awaited: %s", awaited[0].Session, v.Sentence)
+		return orPanic(service.Verdict(t.Context(), "1", "u-Dora", seconds(10, 40), query.Options{}))
+	}
+	diagnosed := orPanic(rooms.Service().Verdict(t.Context(), "1", "u-Dora", seconds(10, 40), query.Options{}))
+	own := ask(scan.Member{Session: first.ID, Participant: first.Participant, From: first.JoinedAt, To: first.JoinedAt + 1, Open: true})
+	anothers := ask(scan.Member{Session: "s-Bob", Participant: "u-Bob", From: first.JoinedAt, To: first.JoinedAt + 1, Open: true})
+
+	if !strings.HasPrefix(own.Sentence, "Too early to tell: Dora has joined again since") ||
+		!strings.HasPrefix(own.Advice, "Give no all-clear") || !strings.HasPrefix(own.Reply, "We cannot tell yet") {
+		t.Errorf("while her session is awaited:\n%s\n%s\n%s", own.Sentence, own.Advice, own.Reply)
+	}
+	if !strings.Contains(anothers.Sentence, "was not in the room") {
+		t.Errorf("while Bob's is: %s", anothers.Sentence)
+	}
+	for _, v := range []*verdict.Verdict{own, anothers} {
+		if v.Status != verdict.Provisional || v.Side != verdict.None || v.Digest != diagnosed.Digest {
+			t.Errorf("%q has the side %s and the digest %s, and the recording gives %s", v.Sentence, v.Side, v.Digest, diagnosed.Digest)
 		}
 	}
 }

@@ -66,7 +66,7 @@ func (d *Service) observe(ctx context.Context, h *hearing, v *verdict.Verdict, o
 		Participant: h.participant, Span: h.span, Complaint: complaint, Now: now,
 		// A crowd that has only just joined has few reports, and owes many.
 		Audience: max(h.audience(), h.first.Coverage.Missing),
-		Accounts: h.heard.own, Registrations: h.first.Registrations,
+		Accounts: h.heard.own, Registrations: h.first.Registrations, EarlierSessionAwaited: h.awaitsEarlierSession(),
 	}, observedRoom{&h.heard, ctx})
 	if !h.closed() {
 		return nil // a verdict that says it can change is better without an observation than refused

@@ -18,7 +18,7 @@ A room of 1,100 is enough, and takes under a minute. A ticket from a room of 60,
 | A speaker's uplink and the viewer's relay cost about as much, and neither was named | That doubt is for a fault that another may hide. Two that crowds shared are both proven and dated | The costlier is named |
 | A viewer's brief loss was named in place of a sender's long outage | It was credited with half of the outage, in which it may have gone on | It gets nothing for the time in which other senders came well |
 | A relay's lesser loss was named in place of a viewer's outage | The outage was in doubt, and a sure finding beside it settled it | A partial loss settles no costlier outage |
-| Somebody who had reloaded "was not in the room" | Their old session was over two minutes behind. No finding may depend on a session that has no report in what is read, as it may have expired | While the room still waits for that session, "no episode" is withheld. `diagnose` waits for nobody, so it can differ from such a verdict |
+| Somebody who had reloaded "was not in the room" | Their old session was over two minutes behind. No finding may depend on a session that has no report in what is read, as it may have expired | While the room still waits for that session, the sentence, advice and reply say so. The finding stays: making it `inconclusive` gave another digest than `diagnose`, which waits for nobody |
 
 ## An uplink that fails just before its relay
 

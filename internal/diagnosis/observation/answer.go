@@ -8,6 +8,7 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/rules"
 	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
 )
 
@@ -19,6 +20,9 @@ func (o *observer) answer() {
 	spot, blind := blindSpots[o.Complaint]
 	absent := !o.self.ever(o.Span, anyReport)
 	countEpisodes(v)
+	if o.tooEarly() {
+		o.withholdAllClear()
+	}
 	switch {
 	case lead != nil:
 		o.leadWith(lead)
@@ -32,6 +36,23 @@ func (o *observer) answer() {
 	if f := o.first(func(f found) bool { return f.Kind == verdict.Meanwhile }); f != nil {
 		v.Sentence = withoutStop(v.Sentence) + "; meanwhile, " + strings.ToLower(f.clause[:1]) + f.clause[1:] + "."
 	}
+}
+
+// tooEarly reports whether no episode was found only for want of an earlier session's reports, as all others began after the span did.
+func (o *observer) tooEarly() bool {
+	coversStart := func(a account.Account) bool { return len(a.Reports) > 0 && a.Session.JoinedAt <= o.Span.From }
+	return o.verdict.Side == verdict.None && o.EarlierSessionAwaited && !slices.ContainsFunc(o.self.accounts, coversStart)
+}
+
+// allClear reports whether the verdict may say that the person had no freeze.
+func (o *observer) allClear() bool { return o.verdict.Side == verdict.None && !o.tooEarly() }
+
+// withholdAllClear says what is awaited, in the place of "no episode".
+func (o *observer) withholdAllClear() {
+	v := o.verdict
+	v.Sentence = "Too early to tell: " + o.self.name + " has joined again since, and the reports of their earlier session have yet to come."
+	v.Advice = "Give no all-clear. Ask again once the reports of their earlier session have come."
+	v.Reply, v.ProvisionalReply = "We cannot tell yet what happened."+stillComing, ""
 }
 
 // answering returns the gravest observation that explains the complaint, or nil.
@@ -51,7 +72,7 @@ func (o *observer) leadWith(f *found) {
 		v.Sentence = "Inconclusive: " + f.clause + "."
 	case f.Kind == verdict.NeverConnected && v.Side == verdict.Inconclusive:
 		v.Sentence = f.clause + ". " + v.Sentence
-	case v.Side == verdict.None:
+	case o.allClear():
 		v.Sentence = "No freeze, but " + f.clause + "."
 	default:
 		v.Sentence = f.clause + ". Apart from that: " + v.Sentence
@@ -70,7 +91,7 @@ func (o *observer) admit(spot blindSpot) {
 	v := o.verdict
 	v.Unmeasured = spot.what
 	advice, reply := "Give no all-clear. "+spot.advice, "We cannot measure "+spot.what+", so our records cannot rule out what you describe. "+spot.next
-	if v.Side != verdict.None {
+	if !o.allClear() {
 		v.Sentence = "The reports do not measure " + spot.what + ". Apart from that: " + v.Sentence
 		o.counselFirst(advice, reply)
 		return

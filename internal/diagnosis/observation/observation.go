@@ -57,6 +57,9 @@ type Ticket struct {
 	Accounts []account.Account
 	// Registrations are those of their sessions that have a remark or have never reported, with left_at.
 	Registrations []report.Session
+	// EarlierSessionAwaited says that reports are still to come from a session of theirs that joined before all that is read.
+	// The reports cannot tell that one from one that ended long ago, so no finding may depend on it.
+	EarlierSessionAwaited bool
 }
 
 // Add gives a judged verdict its observations, and words it so that it answers the complaint first.

@@ -38,8 +38,7 @@
 // The tables and the marks read only facts (facts*.go, votes.go), and a fact reads only reports and what is missing
 // from them. It must not read the wall clock, the watermark or a session's left_at. The room answers in counts, which
 // add up in any order, so it does not matter how the room is split into lanes or when a report arrived. The status is
-// added afterwards, by package query, which also says if a provisional "no episode" must wait for an earlier session.
-// Any change that could give the same reports another finding needs a new Version.
+// added afterwards, by package query. Any change that could give the same reports another finding needs a new Version.
 //
 // # Why a judgement is cheap
 //

@@ -61,9 +61,6 @@ func (q *evaluation) explainNothing(v *verdict.Verdict, listed int) (verdict.Wit
 		if r, c = ruleUnreported, counselInconclusive; q.Unheard() {
 			r.sentence = "Inconclusive: nothing was heard from {viewer} around that time, so they were not in the room or their reports are missing."
 		}
-	case q.earlierSessionAwaited && q.joinedAfterTheStart():
-		r, c = ruleUnreported, counselInconclusive
-		r.sentence = "Inconclusive: {viewer} has joined again since, and the reports of their earlier session have yet to come."
 	case thrownOut != nil:
 		r, c = ruleThrownOut, counselInconclusive
 		v.Suspects = []verdict.Blame{relayBlame(thrownOut.Relay), q.ownNetwork(thrownOut.Presents)}
@@ -123,11 +120,6 @@ func (q *evaluation) explainNothing(v *verdict.Verdict, listed int) (verdict.Wit
 		missingFigure(missingMs),
 	}
 	return called.close(listed), nil
-}
-
-// joinedAfterTheStart reports whether all the sessions that were read began after the span did.
-func (q *evaluation) joinedAfterTheStart() bool {
-	return !slices.ContainsFunc(q.Accounts, func(a account.Account) bool { return a.Session.JoinedAt <= q.Span.From })
 }
 
 // lastReportUnread reports whether a session of the person's that has not ended was last heard from well before the span's end.
