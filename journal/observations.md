@@ -51,6 +51,10 @@ A roster's records only grow, and these can change, so they go with `left_at` in
 
 Giving an unmeasured session a `left_at` equal to its `joined_at` would have ended its debts with no new code. But it would then never have been in the room, and no ticket would find it. So the ledger asks whether it is measured.
 
+A reason is free text, so an erasure of a name drops it. Cutting it to the word that tells of a removal would keep the observation, but the log's meaning would then depend on a list of words. The records of the departed are written anew, as those that no longer stand hold reasons too.
+
+Below cluster version 7 they cannot be kept, since a copy on 4.0.0 would lack them. At first they were dropped with 200. Now a gateway refuses just such a registration with 503, and a shard that has yet to learn of the new version says in its result that it dropped them.
+
 ## Reading a complaint
 
 The first list of phrases was tried on about 100 complaints that were written to break it, as people type them. It misread or missed most: "the audio wasn't working" was no complaint, and "I didn't get kicked out, it just froze" was one of being dropped.

@@ -117,13 +117,14 @@ func shrunk[T any](list []T, length int) []T {
 	return append(make([]T, 0, length+length/4), list[:length]...)
 }
 
-// withoutVoid packs the records that stand anew, and renumbers them.
+// withoutVoid packs a whole lane's records that stand anew, with the roster's remarks, and renumbers them.
 func (l *Lane) withoutVoid() *departed {
 	fresh := &departed{}
 	fresh.trail.replace(nil)
 	for slot := range l.seats {
 		if number, seated := l.seats.of(uint32(slot)); !seated {
 			r := l.departed.read(number)
+			r.remark = l.roster.Remark(uint32(slot))
 			l.seats[slot] = fresh.add(&r, false)
 		}
 	}

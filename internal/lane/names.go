@@ -1,6 +1,10 @@
 package lane
 
-import "example.com/freezeframe/report"
+import (
+	"slices"
+
+	"example.com/freezeframe/report"
+)
 
 // Registered returns when a session that is seated, or of a whole lane, was first registered. It counts as a change.
 func (l *Lane) Registered(slot uint32) int64 {
@@ -8,9 +12,15 @@ func (l *Lane) Registered(slot uint32) int64 {
 	return l.sessionAt(slot).registered
 }
 
-// BlankNames removes, from a whole lane, the names of the sessions in some slots, which are in order.
+// BlankNames removes, from a whole lane, the name and left_reason of the sessions in some slots, which are in order.
 func (l *Lane) BlankNames(slots []uint32) {
-	l.editRoster(slots, func(s *report.Session) { s.Name = "" })
+	hadReason := slices.ContainsFunc(slots, func(slot uint32) bool { return l.roster.Remark(slot).LeftReason != "" })
+	l.editRoster(slots, (*report.Session).Unname)
+	if hadReason {
+		// The records of the departed hold reasons too, even those that no longer stand.
+		l.wake()
+		l.departed = l.withoutVoid()
+	}
 }
 
 func (l *Lane) editRoster(slots []uint32, change func(*report.Session)) {

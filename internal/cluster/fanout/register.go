@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/cluster/skew"
@@ -24,6 +25,15 @@ const clockDoubt = int64(2 * (skew.Tolerance + skew.MaxRoundTrip) / time.Millise
 
 var errCallerGone = apierr.New(apierr.Unavailable, "the room's shards did not take the registration in time")
 
+var errRemarkTooEarly = apierr.New(apierr.Unavailable,
+	`left_reason and "measured": false cannot be kept until the upgrade to 5.0.0 is complete; send this again then, or now without them`)
+
+// keepsRemarks reports whether every node runs a release that does. A shard learns of that a moment later, and says so if it has not.
+func (r *Router) keepsRemarks() bool {
+	m, _ := r.cluster.Map()
+	return m != nil && m.ClusterVersion() >= placement.VersionOfRelease5
+}
+
 // newAssign returns the command for a registration whose caller has been seen waiting since the time was read.
 // An erasure that begins once the caller has given up is then dated after its NotBefore, whichever clock dates it.
 func (r *Router) newAssign(room string, sessions []report.Session, now int64) command.Assign {
@@ -37,6 +47,9 @@ func (r *Router) Register(ctx context.Context, room string, sessions []report.Se
 	}
 	if why := conflictWithin(sessions); why != nil {
 		return nil, why
+	}
+	if slices.ContainsFunc(sessions, func(s report.Session) bool { return s.Tells() }) && !r.keepsRemarks() {
+		return nil, errRemarkTooEarly
 	}
 	if reloadOf(ctx) == 0 && mayShare(sessions, r.now().UnixMilli()) {
 		return r.registerInTurn(ctx, room, sessions)
@@ -110,7 +123,7 @@ func (r *Router) assign(ctx context.Context, c *command.Assign) (result command.
 func (r *Router) place(ctx context.Context, c *command.Assign, assigned *command.Result, placed func(i int, at command.Address, err error)) {
 	sessions := slices.Clone(c.Sessions)
 	for _, i := range assigned.Nameless {
-		sessions[i].Name = ""
+		sessions[i].Unname()
 	}
 	byLane := map[int][]int{}
 	for i, place := range assigned.Places {
@@ -118,9 +131,12 @@ func (r *Router) place(ctx context.Context, c *command.Assign, assigned *command
 			// The home first heard of it as a viewer. That must stand, even if only a repeat with another role reaches the lane.
 			sessions[i].Role = report.Viewer
 		}
-		if place.Number == 0 {
+		switch {
+		case assigned.RemarksDropped && sessions[i].Tells():
+			placed(i, command.Address{}, errRemarkTooEarly)
+		case place.Number == 0:
 			placed(i, place.Address, nil)
-		} else {
+		default:
 			byLane[place.Number] = append(byLane[place.Number], i)
 		}
 	}
@@ -131,12 +147,16 @@ func (r *Router) place(ctx context.Context, c *command.Assign, assigned *command
 			for j, i := range indexes {
 				share[j] = sessions[i]
 			}
-			places, err := r.register(ctx, c.Room, assigned.Room, number, command.Register{Sessions: share, Now: c.Now, NotBefore: c.NotBefore, Until: assigned.Until})
+			result, err := r.register(ctx, c.Room, assigned.Room, number, command.Register{Sessions: share, Now: c.Now, NotBefore: c.NotBefore, Until: assigned.Until})
 			if err != nil {
-				places = make([]command.Place, len(indexes))
+				result.Places = make([]command.Place, len(indexes))
 			}
-			for j, place := range places {
-				placed(indexes[j], place.Address, err)
+			for j, place := range result.Places {
+				if result.RemarksDropped && share[j].Tells() {
+					placed(indexes[j], command.Address{}, errRemarkTooEarly)
+				} else {
+					placed(indexes[j], place.Address, err)
+				}
 			}
 		})
 	}
@@ -178,12 +198,12 @@ func (r *Router) awaitClock(ctx context.Context) int64 {
 	}
 }
 
-func (r *Router) register(ctx context.Context, room string, info command.Room, number int, c command.Register) ([]command.Place, error) {
+func (r *Router) register(ctx context.Context, room string, info command.Room, number int, c command.Register) (command.Result, error) {
 	c.Lane, c.Floor = info.Lane(room, number), info.Watermark
 	result, err := r.propose(ctx, r.laneShard(room, info, number), command.KindRegister, &c)
 	if err == nil {
 		// An erasure came between the home and the lane, so it has not met these sessions.
 		err = r.bury(ctx, r.laneShard(room, info, 0), room, result.Erased)
 	}
-	return result.Places, err
+	return result, err
 }

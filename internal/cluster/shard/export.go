@@ -73,7 +73,7 @@ func (s *Shard) inMemory(h *held, ends clock.Span) (c contents) {
 	c.cut = make([]bool, len(c.sessions))
 	for slot, ending := range h.lane.Endings() {
 		if session := &c.sessions[slot]; scan.StayOf(session, ending).To < expired {
-			session.Name = ""
+			session.Unname()
 		}
 		// Blocks go on expiring during the export.
 		extent := h.lane.Ledger(slot).Extent()

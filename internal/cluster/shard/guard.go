@@ -48,7 +48,9 @@ func (s *Shard) guard(in *intent) (h *held, result command.Result, stop bool, er
 	if stop || !in.registers {
 		return h, result, stop, err
 	}
+	dropped := s.dropEarlyRemarks(in.sessions)
 	result, stop, err = s.guardSessions(in, h)
+	result.RemarksDropped = dropped
 	if stop || len(result.Nameless) > 0 || len(in.void) > 0 {
 		s.scrubLog()
 	}

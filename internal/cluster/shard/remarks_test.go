@@ -12,6 +12,7 @@ import (
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lib/cborenc"
 	"example.com/freezeframe/report"
 )
 
@@ -19,9 +20,12 @@ func TestRemarksAreKeptFromClusterVersion7(t *testing.T) {
 	t.Parallel()
 	disk, room := vfs.NewMem(), command.LaneName{Room: "room"}
 	v := newVoting(disk, command.Settings{ClusterVersion: placement.LeastClusterVersion})
-	remark := func() {
+	remark := func() (dropped bool) {
 		s := report.Session{ID: "tv", Participant: "u-tv", Remark: report.Remark{LeftReason: "removed", Measured: report.False}}
-		v.do(command.Encode(command.KindAssign, &command.Assign{Room: room.Room, Sessions: []report.Session{s}, Now: v.now, LaneSize: 8192}))
+		v.entries = append(v.entries, command.Encode(command.KindAssign, &command.Assign{Room: room.Room, Sessions: []report.Session{s}, Now: v.now, LaneSize: 8192}))
+		var result command.Result
+		must(0, cborenc.Unmarshal(v.apply(v.entries[len(v.entries)-1]), &result))
+		return result.RemarksDropped
 	}
 	check := func(when string, kept bool) {
 		t.Helper()
@@ -35,12 +39,16 @@ func TestRemarksAreKeptFromClusterVersion7(t *testing.T) {
 		}
 	}
 	v.join(room.Room, "tv")
-	remark()
+	if !remark() {
+		t.Error("during an upgrade, the proposer is not told that the remark was dropped")
+	}
 	v.runTo(start + 5000)
 	check("during an upgrade", false)
 
 	v.do(command.Encode(command.KindSettings, &command.Settings{ClusterVersion: placement.VersionOfRelease5}))
-	remark()
+	if remark() {
+		t.Error("after it, the proposer is told that the remark was dropped")
+	}
 	v.join(room.Room, "tv") // which renews the token, and takes nothing back
 	v.runTo(start + 10_000)
 	check("after it", true)

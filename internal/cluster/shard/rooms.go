@@ -134,10 +134,19 @@ func Conflict(first, again *report.Session) *apierr.Error {
 // remarksFrom is the cluster version from which a registration's left_reason and measured are kept. An earlier release ignores them.
 const remarksFrom = placement.VersionOfRelease5
 
-func (s *Shard) admit(h *held, session report.Session, now int64) command.Address {
-	if s.replaysBefore(remarksFrom) {
-		session.Remark = report.Remark{}
+// dropEarlyRemarks takes the remarks off sessions that come before remarksFrom, and reports whether there were any.
+func (s *Shard) dropEarlyRemarks(sessions []report.Session) (dropped bool) {
+	if !s.replaysBefore(remarksFrom) {
+		return false
 	}
+	for i := range sessions {
+		dropped = dropped || sessions[i].Tells()
+		sessions[i].Remark = report.Remark{}
+	}
+	return dropped
+}
+
+func (s *Shard) admit(h *held, session report.Session, now int64) command.Address {
 	slots := h.lane.Len()
 	slot, check := h.lane.Register(session, now)
 	s.addPostings(s.people.Admitted(h.id, h.lane, &session, slot, int(slot) >= slots, now))

@@ -23,7 +23,7 @@ var removals = []string{"removed", "kicked", "kick", "banned", "ejected", "evict
 var impersonal = []string{"participant", "identity", "session", "user", "host", "by", "from", "out", "room"}
 
 // quotable returns what a verdict may quote of a left_reason, or "" if it tells of no removal.
-// Erasing a name leaves the reason, so one with a word that may be a name is cut to the word that tells.
+// A reason may name somebody else, whose erasure leaves it, so one with a word that may be a name is cut to the word that tells.
 func quotable(reason string) string {
 	words := name.Parts(reason)
 	tells := slices.IndexFunc(words, func(word string) bool { return slices.Contains(removals, word) })

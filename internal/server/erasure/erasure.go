@@ -230,7 +230,7 @@ func (e *Eraser) eraseUnlessDone(ctx context.Context, room, participant string, 
 	return e.Rooms.EraseBarredName(ctx, room, participant, repeats)
 }
 
-// roomsOf returns the rooms of a participant's sessions that joined after a time, and whether any of those has a name.
+// roomsOf returns the rooms of a participant's sessions that joined after a time, and whether any of those has a name or a left_reason.
 func (e *Eraser) roomsOf(ctx context.Context, participant string, joinedAfter int64) (map[string]bool, error) {
 	rooms := map[string]bool{}
 	q := scan.StaysQuestion{Participant: participant, Span: clock.Span{From: joinedAfter, To: clock.Always.To}, Expired: true, Limit: staysAtOnce}
@@ -239,7 +239,7 @@ func (e *Eraser) roomsOf(ctx context.Context, participant string, joinedAfter in
 		for _, stay := range stays.List {
 			q.After = new(stay.Key())
 			if stay.Member.From > joinedAfter {
-				rooms[stay.Room] = rooms[stay.Room] || stay.Member.Name != ""
+				rooms[stay.Room] = rooms[stay.Room] || stay.Member.Name != "" || stay.Remark.LeftReason != ""
 			}
 		}
 		if err != nil || !stays.More {

@@ -86,6 +86,38 @@ func TestNoRenewalBringsBackAnErasedName(t *testing.T) {
 	})
 }
 
+func TestErasingANameTakesTheLeftReasonForGood(t *testing.T) {
+	withEachLayout(t, func(t *testing.T, c *cluster) {
+		ben := firstToJoin
+		ben.LeftReason = "kicked"
+		// Her session has no name, so only the reason has anything to erase.
+		anna := report.Session{ID: "a", Participant: "u-1", Remark: report.Remark{LeftReason: "Kowalska was removed"}}
+		c.send("weekly", ben, anna)
+		if !c.onDisk("Kowalska") {
+			t.Fatal("the reason was not stored")
+		}
+		check(t, c.eraseAsOperator("weekly", "u-1"))
+		c.expectWithout("weekly", "Kowalska")
+		for _, leftAt := range []int64{0, time.Now().UnixMilli()} {
+			anna.LeftAt = leftAt
+			c.send("weekly", anna)
+			c.expectWithout("weekly", "Kowalska")
+		}
+
+		// A new stay is not covered, until she is erased again.
+		anna.ID, anna.LeftAt = "b", 0
+		c.send("weekly", anna)
+		if text := c.text("weekly"); !strings.Contains(text, "Kowalska") {
+			t.Errorf("the new stay has lost its reason: %s", text)
+		}
+		check(t, c.eraseAsOperator("", "u-1"))
+		if text := c.text("weekly"); strings.Contains(text, "Kowalska") || !strings.Contains(text, ben.LeftReason) {
+			t.Errorf("the room has %s", text)
+		}
+		c.eventually("the reason has left the disks", func() bool { return !c.onDisk("Kowalska") })
+	})
+}
+
 func TestNoLeftAtBringsBackASessionOfAnErasedRoom(t *testing.T) {
 	withEachLayout(t, func(t *testing.T, c *cluster) {
 		for _, joinsIn := range []time.Duration{-time.Minute, 2 * time.Hour} {

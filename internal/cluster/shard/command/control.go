@@ -84,6 +84,8 @@ type Result struct {
 	Places  []Place `cbor:",omitempty"`
 	// Nameless lists the sessions of an Assign whose names have been erased, and must not go to their lanes.
 	Nameless []int `cbor:",omitempty"`
+	// RemarksDropped says that an Assign or a Register had remarks, which the shard's cluster version is too low to keep.
+	RemarksDropped bool `cbor:",omitempty"`
 	// VoidedAt is the time of the room's erasure, if an Assign has left out some sessions from before it.
 	VoidedAt int64 `cbor:",omitempty"`
 	// Each has the results of an Assigns.

@@ -64,12 +64,13 @@ func (s Set) Screen(r *Registration) (found Screening, _ error) {
 			return found, err
 		}
 		latest = max(latest, f.nameErasedAt)
-		void, nameless := f.void || found.Gone, f.erasedAt != 0 && session.Name != ""
+		void, nameless := f.void || found.Gone, f.erasedAt != 0 && session.MayName()
 		if void {
 			found.Void, found.RoomErasedAt = append(found.Void, i), known.room
 		}
 		if nameless {
-			session.Name, found.Nameless = "", append(found.Nameless, i)
+			session.Unname()
+			found.Nameless = append(found.Nameless, i)
 		}
 		if void || nameless {
 			found.Erased = append(found.Erased, Describe(r.Room, session, cmp.Or(f.erasedAt, r.Proposed+1)))
