@@ -20,5 +20,8 @@ A vetting still goes by `Open`, which is safe: it vouches for no span that has s
 **Tests.** `TestARasterCountsTheStragglersOfASmallBlock` has a shard count 292 witnesses of 299 without the fix.
 The random tests had missed it because each of their blocks had stored windows, and their lane told blocks by `Open` as well. In `TestRastersGiveTheAnswersOfScans` every other block now has none, and that fails without the fix too.
 
+**A second sighting.** `TestPromisesHoldThroughFaults` then failed in the same way, with wrong digests in tickets too. Its nodes' disks showed that the first waves' blocks of the keynote's first lane had no windows.
+I replayed both records' reports and questions on one shard, with a seal every 3 s at three different phases. Without the fix, 41 of 462 answers differed from `diagnose`, and each record had some. With it, none did.
+
 **Wrong guesses.** The log of changes, the kept counts' edits and the windows that are made in slices were suspected first. Reading them showed no fault.
 The first draft of the test passed, as it assumed that a block is small if few sessions reported. It is the lane's seats that count.
