@@ -244,7 +244,7 @@ var mutants = map[string]mutant{
 	},
 	// Skipping only the purge, or the log's scrub, shows nothing: under load, compactions and seals do their work in time.
 	"erased-bytes-kept": {
-		patch("lane/names.go", `{ s.Name = "" })`, "{})"),
+		patch("lane/names.go", "(*report.Session).Unname)", "func(*report.Session) {})"),
 		[]string{thorough, rig.Calm}, check.OffDisk,
 	},
 	"inherited-packs-claimed": {
