@@ -1,5 +1,7 @@
 # Where the time goes in the main job
 
+The first table is from before the work on the storm. [The later ones](#after-the-work-on-probes-polls-and-the-budget) follow it.
+
 The job is [the real storm](real-storm.md): 4 minutes on a room of 60,000, with 6,000 tickets in its busiest minute. It ran at `235a021c` on an otherwise idle virtual machine with 32 cores of an AMD EPYC.
 
 **That machine did not carry it at either size that was tried.** One is the room alone, with the three nodes held to 8 cores. The other is the customer's whole peak around it, packed 100 to a connection, with the nodes on 18.
@@ -126,6 +128,25 @@ The slowest 1% still waited for cores, in bursts: 120 of the first run's 147 cam
 
 A third run, at `2e2b8efc` with a node paused, met a host that kept its cores waiting for 1,607 core-seconds, so its waits say little. It had 99.73% right and none wrong, and none of 239 digests differed from `diagnose`.
 There [a keynote's probes stayed with one copy](ticket-path.md), which took the making of rasters to 10%, but one node then computed on 2.1 cores and the others on 0.7 and 1.2. Spreading the lanes' usual copies over all three is untried.
+
+### Against release 4.0.0, in turn
+
+The two builds ran alternately on one idle machine, under the same load program, with seeds that nothing had been tuned to.
+
+| seeds 501, 502, 503 | 4.0.0 (`696cfdd0`) | `90c289c1` |
+| --- | --- | --- |
+| right at once | 51.7, 38.4, 13.4% | 99.56, 99.98, 99.66% |
+| wrong | none | none |
+| calls with no verdict | 70, 78, 85% | none |
+| times that reports were refused | 3,558, 28,553, 12,167 | none |
+| the slowest 1% | refused | 100, 166, 344 ms |
+| calls a ticket | 4.5, 6.2, 7.1 | 2.1, 2.1, 2.2 |
+| cores of the nodes and edges | 7.2, 7.3, 8.1 | 3.1, 3.2, 4.2 |
+| the nodes' memory, GiB | 5.1, 5.7, 5.8 | 5.9, 5.4, 5.9 |
+| cores computing on the busiest node, and the idlest | 2.3 to 2.5, and 1.9 to 2.3 | 0.9 to 1.7, and 0.5 to 0.6 |
+
+The manual's CPU a ticket takes off runs with no tickets, which were made at `7c4646e1` on another machine: 1.37 cores for seed 501, and 1.27 for seed 503. That of seed 502 met a crowded host and gave 2.31, which would flatter the tickets, so 1.27 is taken off there too.
+The measured commit still had [the raster that forgot a small block](bugs/raster-forgets-small-block.md). No sampled digest showed it.
 
 ### The million
 
