@@ -26,6 +26,10 @@ type Episode struct {
 	// ErrMs is how far its times may be off, and Coarse says that its reports were too long to date it.
 	ErrMs  int64
 	Coarse bool
+	// sharedApart is, for what is left over of a long report, the time of the shared losses that were taken out of it.
+	// Unwitnessed says that the neighbours have not told of all the rest.
+	sharedApart spans
+	Unwitnessed bool
 	// Midway says that the viewer was not watching just before it, so the fault may be older.
 	Midway bool
 	// Doubtful says that the sender may just have switched the track off.

@@ -56,26 +56,28 @@ func (v *viewing) faintIn(span clock.Span) bool {
 	return false
 }
 
-// dilutedIn reports whether a long report in a span lacks enough speech for an episode, had that come at once, and far more than the viewer's others do.
-// Spread over so long a time, it passes for the hiccups of an ordinary line.
+// dilutedIn reports whether a long report in a span lacks enough speech for an episode, had that come at once, and far more than the viewer's line loses as a rule.
+// Spread over so long a time, it passes for the hiccups of an ordinary line. The rule shows in the stream's other reports, and in that report's other senders.
 func (v *viewing) dilutedIn(span clock.Span) bool {
-	const usualOneIn = 4
-	var concealedMs, reportedMs, worstMs, worstDur int64
-	for i := 0; i < len(v.account.Reports) && v.Kind == report.Audio; i++ {
-		r := &v.account.Reports[i]
-		at := slices.IndexFunc(r.Received, func(t report.Received) bool { return t.Track == v.Track && t.From == v.From })
-		if at < 0 || r.Received[at].EverPaused() {
-			continue
-		}
-		t, dur := &r.Received[at], r.Interval().Length()
-		ms := max(0, min(dur, count(t.ConcealedMs)))
-		concealedMs, reportedMs = concealedMs+ms, reportedMs+dur
-		if dur > LongMs && r.Interval().Overlaps(span) && count(t.Lost) >= leastExplainPackets && ms > worstMs {
-			worstMs, worstDur = ms, dur
+	const usualOneIn = 3
+	var allMs, reportedMs int64
+	var suspects []*sample
+	for i := 0; i < len(v.entries) && v.Kind == report.Audio; i++ {
+		r := &v.account.Reports[v.entries[i].report]
+		ms := inventedIn(&r.Received[v.entries[i].track])
+		allMs, reportedMs = allMs+ms, reportedMs+r.Interval().Length()
+		if ms >= NoticeMs && r.Interval().Length() > LongMs && r.Interval().Overlaps(span) {
+			suspects = append(suspects, v.at(i))
 		}
 	}
-	restMs := reportedMs - worstDur
-	return worstMs >= 2*NoticeMs && restMs > 0 && usualOneIn*(concealedMs-worstMs)*worstDur < worstMs*restMs
+	return slices.ContainsFunc(suspects, func(b *sample) bool {
+		ms := max(0, count(b.Concealed))
+		spared := func(t report.Received) bool {
+			return t.Kind == report.Audio && t.ConcealedMs.Known() && !t.EverPaused() && usualOneIn*inventedIn(&t) < ms
+		}
+		aboveUsual := reportedMs == b.Dur || usualOneIn*(allMs-ms)*b.Dur < ms*(reportedMs-b.Dur) || slices.ContainsFunc(b.report.Received, spared)
+		return !b.excused && ms >= NoticeMs && count(b.Lost) > 0 && aboveUsual
+	})
 }
 
 // frozeAsItBegan reports whether a picture lost packets in a session's first moments, and its browser booked long freezes then.
@@ -200,7 +202,6 @@ func (q *Search) noteDoubts(sessions [][]*viewing) {
 		q.silentMicrophone = q.silentMicrophone || v.missedSilentMicrophone(q.Span, q.Senders[v.From])
 		q.BesideSwitch = q.BesideSwitch || v.lostBesideSwitch(q.Span, q.Senders[v.From]) || v.failedInMargins(q.Span, q.Senders[v.From])
 		q.MissedSlides = q.MissedSlides || v.missedSlides(q.Span, q.Senders[v.From])
-		q.Undated = q.Undated || v.undatedIn(q.Span)
 		q.Misdated = q.Misdated || v.strayedFrom(q.Span)
 		q.MissedSpeech = q.MissedSpeech || v.missedSpeech(q.Span, q.Senders[v.From])
 	}

@@ -88,6 +88,9 @@ func (q *Search) ProbeFor(lead *Episode, episodes []*Episode) window.Probe {
 		// The loss was somewhere in a long report.
 		p.Ruler = window.NewRuler(lead.Reported(), 0, 0, limits)
 		p.Core, p.Slack = p.Ruler.Ticks(p.Ruler.Span), int(lead.ErrMs>>p.Ruler.Shift)
+		for _, shared := range lead.sharedApart {
+			p.Core &^= p.Ruler.Ticks(shared)
+		}
 		p.Need = max(1, min(p.Core.Len()/2, int(lead.WorstMs/2>>p.Ruler.Shift)))
 	} else if core.From == lead.core[0].From && !lead.HiddenStart {
 		opening := int64(looseOpeningMs)

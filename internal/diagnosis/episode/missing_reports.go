@@ -65,6 +65,27 @@ func MissingFrom(accounts []account.Account, span, reads clock.Span) spans {
 	return unite(gaps)
 }
 
+// Unread returns the parts of the span on which the person's reports are missing, or are so long that they end after what may be read.
+func (q *Search) Unread() spans {
+	return unite(append(MissingFrom(q.Accounts, q.Span, q.Reads), q.BeyondReads()...))
+}
+
+// BeyondReads returns the ends of the span for which a session that has not ended makes long reports, as a hidden app does, and has none here.
+func (q *Search) BeyondReads() (ends []clock.Span) {
+	for i := range q.Accounts {
+		reports := q.Accounts[i].Reports
+		if len(reports) == 0 {
+			continue
+		}
+		last := &reports[len(reports)-1]
+		long := last.Hidden.On() || last.Interval().Length() > q.Reads.To-q.Span.To
+		if long && !last.Last.On() && last.At.End < q.Span.To-TailMs {
+			ends = append(ends, clock.Span{From: last.At.End, To: q.Span.To}.Intersect(q.Span))
+		}
+	}
+	return ends
+}
+
 // startUpMs is how long an app may take from joining to the start of its first report.
 const startUpMs = 10_000
 

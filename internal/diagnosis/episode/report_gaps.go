@@ -25,7 +25,7 @@ type unreported struct {
 
 // LookIntoGaps has the next round ask about the person's missing time, if that could hold a costlier episode than the group.
 func (q *Search) LookIntoGaps(worst *Group) {
-	q.lookInto(MissingFrom(q.Accounts, q.Span, q.Reads), worst.Episodes[0].Cost(q.Span))
+	q.lookInto(q.Unread(), worst.Episodes[0].Cost(q.Span))
 }
 
 func (q *Search) lookInto(missing spans, costMs int64) {

@@ -118,9 +118,10 @@ func (q *Search) findAsViewer(audienceNext bool) (err error) {
 	}
 	maps.Copy(q.Senders, sendersOf(q.Accounts))
 	sessions := make([][]*viewing, len(q.Accounts))
+	neighbours := make([]*pendingGrid, len(q.Accounts))
 	var suspected []Loss
 	for i := range q.Accounts {
-		sessions[i] = viewingsOf(&q.Accounts[i])
+		sessions[i], neighbours[i] = viewingsOf(&q.Accounts[i]), q.askNeighbours(&q.Accounts[i], &suspected)
 		for _, v := range sessions[i] {
 			if err := q.Late(); err != nil {
 				return err
@@ -135,8 +136,8 @@ func (q *Search) findAsViewer(audienceNext bool) (err error) {
 			suspected = append(suspected, edgeLosses(sessions[i], q.Span)...)
 		}
 	}
-	undated := slices.ContainsFunc(slices.Concat(sessions...), func(v *viewing) bool { return v.undatedIn(q.Span) })
-	if !undated && !slices.ContainsFunc(suspected, func(l Loss) bool { return l.Span.Overlaps(q.Span) }) {
+	undated := func(v *viewing) bool { return v.undatedIn(q.Span) }
+	if !slices.ContainsFunc(slices.Concat(sessions...), undated) && !slices.ContainsFunc(suspected, func(l Loss) bool { return l.Span.Overlaps(q.Span) }) {
 		q.noteDoubts(sessions)
 		return nil
 	}
@@ -146,20 +147,18 @@ func (q *Search) findAsViewer(audienceNext bool) (err error) {
 	if err := q.readSenders(suspected); err != nil {
 		return err
 	}
-	for _, viewings := range sessions {
-		for _, v := range viewings {
-			if err := q.Late(); err != nil {
-				return err
-			}
-			v.measure(q.Senders[v.From], false, false)
-			q.noteHearsay(v.Stream, v.mutedByHearsay(q.Senders[v.From]))
-			q.ExcusedMs = max(q.ExcusedMs, v.excusedDuring(q.Span))
-			if v.findDoubt(q.Senders[v.From]); v.booksPause {
-				q.bookPauses[v.Stream] = true
-			}
+	for i, viewings := range sessions {
+		episodes, err := q.episodesOfSession(viewings)
+		if err != nil {
+			return err
 		}
-		q.Episodes, q.edges = append(q.Episodes, episodesOf(viewings, q.Span)...), append(q.edges, edgeLosses(viewings, q.Span)...)
+		if episodes, err = q.datedBy(neighbours[i], &q.Accounts[i], episodes); err != nil {
+			return err
+		}
+		q.Episodes, q.edges = append(q.Episodes, episodes...), append(q.edges, edgeLosses(viewings, q.Span)...)
 	}
+	// The witnesses may yet put such a report's episode outside the span, which does not clear the rest of it.
+	q.Undated = slices.ContainsFunc(slices.Concat(sessions...), undated)
 	if !slices.ContainsFunc(q.Episodes, func(s *Episode) bool { return s.Cost(q.Span) >= inSpanMs }) {
 		q.noteDoubts(sessions)
 		q.Unconfirmed = q.awaitsSenders(suspected)
@@ -168,6 +167,22 @@ func (q *Search) findAsViewer(audienceNext bool) (err error) {
 		}
 	}
 	return q.Late()
+}
+
+// episodesOfSession measures a session's viewings by what their senders say, and finds the episodes in them.
+func (q *Search) episodesOfSession(viewings []*viewing) ([]*Episode, error) {
+	for _, v := range viewings {
+		if err := q.Late(); err != nil {
+			return nil, err
+		}
+		v.measure(q.Senders[v.From], false, false)
+		q.noteHearsay(v.Stream, v.mutedByHearsay(q.Senders[v.From]))
+		q.ExcusedMs = max(q.ExcusedMs, v.excusedDuring(q.Span))
+		if v.findDoubt(q.Senders[v.From]); v.booksPause {
+			q.bookPauses[v.Stream] = true
+		}
+	}
+	return episodesOf(viewings, q.Span), nil
 }
 
 // AudienceGrid is the grid that a search of the span for shared episodes asks for.

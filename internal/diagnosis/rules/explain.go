@@ -24,7 +24,7 @@ func (q *evaluation) explain(v *verdict.Verdict, f *finding) {
 		c.open = "one of our servers"
 	}
 	// Stragglers are the likeliest to have had trouble of their own. But a crash looks the same, so the finding stands.
-	if missing := episode.MissingFrom(q.Accounts, q.Span, q.Reads); len(missing) > 0 && r != ruleWorseUnreported {
+	if missing := q.Unread(); len(missing) > 0 && r != ruleWorseUnreported {
 		ms, why := missing.Overlap(q.Span), "the rest is still to come"
 		if !q.stillToCome(missing[0]) {
 			why = "{viewer}'s reports on the rest are missing"

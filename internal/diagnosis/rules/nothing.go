@@ -2,12 +2,10 @@ package rules
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 
 	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/verdict"
-	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
 )
 
@@ -102,7 +100,7 @@ func (q *evaluation) explainNothing(v *verdict.Verdict, listed int) (verdict.Wit
 		r, c = ruleStoppedDeaf, counselInconclusive
 	case q.SenderUnattached():
 		r, c = ruleSenderUnattached, counselInconclusive
-	case q.lastReportUnread():
+	case len(q.BeyondReads()) > 0:
 		r, c = ruleUnread, counselInconclusive
 	case q.AudienceGathers:
 		r, c = ruleAudienceGathers, counselInconclusive
@@ -120,19 +118,6 @@ func (q *evaluation) explainNothing(v *verdict.Verdict, listed int) (verdict.Wit
 		missingFigure(missingMs),
 	}
 	return called.close(listed), nil
-}
-
-// lastReportUnread reports whether a session of the person's that has not ended was last heard from well before the span's end.
-// It is not missing, so its reports are long, as a hidden app's are, and the next one ends too late to be read.
-func (q *evaluation) lastReportUnread() bool {
-	return slices.ContainsFunc(q.Accounts, func(a account.Account) bool {
-		if len(a.Reports) == 0 {
-			return false
-		}
-		last := &a.Reports[len(a.Reports)-1]
-		long := last.Hidden.On() || last.Interval().Length() > q.Reads.To-q.Span.To
-		return long && !last.Last.On() && last.At.End < q.Span.To-episode.TailMs
-	})
 }
 
 // stillToCome reports whether a gap in the person's reports begins about now, in a span that is not over. It only chooses words.

@@ -16,6 +16,7 @@ var nearRelaySuspect = suspect{part: rival, marks: []mark{
 
 // The viewer's relay can fail one stream and spare the rest, and go on answering checks. A downlink does neither.
 var viewersRelaySuspect = suspect{part: viewersRelay, marks: []mark{
+	{"long-report-unwitnessed", ruleLeftOver, downlink, hidden(leftOver, partlyUnwitnessed)},
 	{"clock-strays", ruleClockStrays, downlink, hidden(viewersClockStrays)},
 	{"viewer-was-answered", ruleAnswered, downlink, seen(outage, not(viewerLostPacketsFirst), not(viewerQueued), viewerAnswered)},
 	{"link-carried-the-rest", ruleOneStreamLossy, downlink, seen(not(viewersOwnWayFailed), gotOtherSenders, speechLost, packetsLost, not(hasPeers))},

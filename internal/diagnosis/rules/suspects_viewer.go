@@ -2,6 +2,7 @@ package rules
 
 // A downlink's fault is the viewer's alone: they fare worse than their neighbours, or wait in a queue that those do not.
 var downlinkSuspect = suspect{part: viewersDownlink, marks: []mark{
+	{"left-over-of-a-long-report", ruleLeftOver, senderSide | anyRelay, seen(leftOver)},
 	{"lost-more-than-the-sender", ruleLostMore, uplink, seen(anyOf(lostMoreThanTheSender, heardLessThanPeers))},
 	{"loss-may-be-the-listeners", ruleMirrored, uplink, seen(lossMayBeMirrored, not(speechOnly), not(severalHit))},
 	{"more-than-the-encoder-lost", ruleFewerFrames, encoder, seen(blamesEncoder, fromOwnReports, pictureStopped, lostForLong, not(pictureNeverLeft),
