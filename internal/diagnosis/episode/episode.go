@@ -26,6 +26,8 @@ type Episode struct {
 	// ErrMs is how far its times may be off, and Coarse says that its reports were too long to date it.
 	ErrMs  int64
 	Coarse bool
+	// DatedByOthers says that it is in a background tab's long report, and has the time at which the others on the relay lost the sender.
+	DatedByOthers bool
 	// sharedApart is, for what is left over of a long report, the time of the shared losses that were taken out of it.
 	// Unwitnessed says that the neighbours have not told of all the rest.
 	sharedApart spans

@@ -141,10 +141,18 @@ func (q *Search) datedBy(neighbours *pendingGrid, a *account.Account, asReported
 	if err != nil {
 		return nil, err
 	}
-	undated, err := q.episodesOfSession(viewingsOf(&p.undated))
+	shared, rest := unite(p.shared).widen(report.DefaultDur), viewingsOf(&p.undated)
+	for _, s := range dated {
+		s.DatedByOthers = shared.Overlap(s.Span) > 0
+	}
+	undated, err := q.episodesOfSession(rest)
 	for _, s := range undated {
-		s.part, s.sharedApart = privatePart, unite(p.shared).widen(report.DefaultDur)
-		s.Unwitnessed = p.unwitnessed.Overlap(s.Reported()) > LongMs
+		s.part, s.sharedApart, s.Unwitnessed = privatePart, shared, p.unwitnessed.Overlap(s.Reported()) > LongMs
+	}
+	for _, v := range rest {
+		for _, b := range v.within(q.Span) {
+			q.UndatedOwnMs += min(b.lostMs, b.span.Intersect(q.Span).Length()) * one(q.Span.Cover(b.span) != q.Span)
+		}
 	}
 	return append(dated, undated...), err
 }

@@ -13,11 +13,7 @@ import (
 // It sees only the reports that end in reads, and never when the backend says that they left.
 func MissingFrom(accounts []account.Account, span, reads clock.Span) spans {
 	var gaps []clock.Span
-	reported, joins := false, make([]int64, len(accounts))
-	for i := range accounts {
-		reported, joins[i] = reported || len(accounts[i].Reports) > 0, accounts[i].Session.JoinedAt
-	}
-	slices.Sort(joins)
+	reported, joins := slices.ContainsFunc(accounts, func(a account.Account) bool { return len(a.Reports) > 0 }), joinsOf(accounts)
 	for i := range accounts {
 		a := &accounts[i]
 		if len(a.Reports) == 0 {
@@ -65,13 +61,25 @@ func MissingFrom(accounts []account.Account, span, reads clock.Span) spans {
 	return unite(gaps)
 }
 
+// joinsOf returns when each session began, in order.
+func joinsOf(accounts []account.Account) []int64 {
+	joins := make([]int64, len(accounts))
+	for i := range accounts {
+		joins[i] = accounts[i].Session.JoinedAt
+	}
+	slices.Sort(joins)
+	return joins
+}
+
 // Unread returns the parts of the span on which the person's reports are missing, or are so long that they end after what may be read.
 func (q *Search) Unread() spans {
 	return unite(append(MissingFrom(q.Accounts, q.Span, q.Reads), q.BeyondReads()...))
 }
 
-// BeyondReads returns the ends of the span for which a session that has not ended makes long reports, as a hidden app does, and has none here.
-func (q *Search) BeyondReads() (ends []clock.Span) {
+// BeyondReads returns the parts of the span that follow the last report here of a session that has not ended and makes long reports, as a hidden app does.
+func (q *Search) BeyondReads() spans {
+	var ends []clock.Span
+	joins := joinsOf(q.Accounts)
 	for i := range q.Accounts {
 		reports := q.Accounts[i].Reports
 		if len(reports) == 0 {
@@ -80,10 +88,10 @@ func (q *Search) BeyondReads() (ends []clock.Span) {
 		last := &reports[len(reports)-1]
 		long := last.Hidden.On() || last.Interval().Length() > q.Reads.To-q.Span.To
 		if long && !last.Last.On() && last.At.End < q.Span.To-TailMs {
-			ends = append(ends, clock.Span{From: last.At.End, To: q.Span.To}.Intersect(q.Span))
+			ends = append(ends, silence(joins, q.Accounts[i].Session.JoinedAt, last.At.End, 0, q.Span).Intersect(q.Span))
 		}
 	}
-	return ends
+	return unite(ends)
 }
 
 // startUpMs is how long an app may take from joining to the start of its first report.

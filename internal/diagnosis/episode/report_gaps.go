@@ -62,8 +62,9 @@ func lastReportBy(accounts []account.Account, at int64) (last *account.Placed) {
 }
 
 // WorseUnreported reports whether a fault cost most others on the person's relay more than costMs, or may have,
-// while the person's reports are missing. One that is part of the judged time does not count. Viewers is how many that relay had then.
-func (q *Search) WorseUnreported(judged clock.Span, costMs int64, viewers int) (bool, error) {
+// while the person's reports are missing. Viewers is how many that relay had then.
+// One that is part of the judged time does not count, unless a sender is blamed for that time and it took another.
+func (q *Search) WorseUnreported(judged clock.Span, blamedSender string, costMs int64, viewers int) (bool, error) {
 	u := q.unreported
 	if u == nil {
 		return false, nil
@@ -83,7 +84,7 @@ func (q *Search) WorseUnreported(judged clock.Span, costMs int64, viewers int) (
 	aside := *q
 	aside.bookPauses = maps.Clone(q.bookPauses)
 	episodes := slices.DeleteFunc(q.audienceEpisodes(&u.grid.Grid, series, aside.spikesOf(&u.grid.Grid, series)), func(e *Episode) bool {
-		return e.Doubtful || e.Span.Overlaps(judged.Widen(LullMs, LullMs))
+		return e.Doubtful || e.Span.Overlaps(judged.Widen(LullMs, LullMs)) && (blamedSender == "" || e.From == blamedSender)
 	})
 	for _, e := range episodes {
 		var mostMs int64

@@ -40,6 +40,8 @@ type Search struct {
 	Unconfirmed bool
 	// Undated says that a long report of theirs has a loss that may lie in the span or outside it.
 	Undated bool
+	// UndatedOwnMs is the most that they can have lost in the span, in such reports, beyond what their neighbours shared.
+	UndatedOwnMs int64
 	// Misdated says that their clock may have stepped, and have put a loss outside the span.
 	Misdated bool
 	// ExcusedMs is what one track would have lost in the span, had its sender not had it off.

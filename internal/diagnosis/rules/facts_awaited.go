@@ -77,7 +77,11 @@ func (q *evaluation) heedGaps(f *finding) error {
 	if f.Culprit == "" {
 		return nil
 	}
-	worse, err := q.WorseUnreported(f.span, f.cost(q.Span), f.facts.turnout(f.facts.Link.Relay).Compared)
+	var blamedSender string
+	if f.Side == verdict.Sender && f.facts.Viewer != nil {
+		blamedSender = f.Culprit
+	}
+	worse, err := q.WorseUnreported(f.span, blamedSender, f.cost(q.Span), f.facts.turnout(f.facts.Link.Relay).Compared)
 	if worse {
 		f.result = result{Blame: verdict.Blame{Side: verdict.Inconclusive}, branch: "worse-unreported", rule: ruleWorseUnreported, suspects: []verdict.Blame{f.Blame}}
 	}

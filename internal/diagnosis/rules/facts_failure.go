@@ -399,7 +399,7 @@ func (f *facts) singledOutBeside(from string, counts func(relay string, there vo
 // keptStepBeyondChance reports whether those on a relay who were hit together with the episode are more than private trouble gives.
 // A long report or an unsure clock makes "together" mean any of many seconds. They must then outnumber those who had trouble at other times.
 func (f *facts) keptStepBeyondChance(there []window.Outcome) bool {
-	if !vaguelyPlaced(f) {
+	if !vaguelyPlaced(f) && !f.DatedByOthers {
 		return true
 	}
 	fates := discount{}.sum(there, anywhere)

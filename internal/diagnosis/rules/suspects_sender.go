@@ -10,6 +10,7 @@ var uplinkSuspect = suspect{part: sendersUplink, cleared: allOf(otherRoomsSuffer
 	{"sender-unheard-in-the-span", ruleSenderUnheard, localRelay, unless(senderAccountsForTheSpan, blamesSendersRelay, everybodyHit, alone)},
 	{"other-senders-unheard", ruleSenderUnheard, localRelay, hidden(restsOnSendersLost, othersAwaited)},
 	{"loss-not-booked", ruleSenderUnheard, downlink, hidden(not(senderClean), nobodyGotItWhole, not(viewersOwnWayFailed), alone, not(allOf(outage, senderSteady, not(brief))))},
+	{"long-report-ends-in-it", ruleCutByReport, localRelay, hidden(cutByItsReport, blamesSendersRelay, everybodyHit)},
 	{"loss-not-counted", ruleDenied, anyRelay, unless(senderHidNoLoss, restsOnSenderAlone)},
 	// Some relays count a loss only if sending it again failed, which hides all that of a sender without speech.
 	{"loss-may-be-repaired", ruleDenied, localRelay, hidden(restsOnSendersCount, not(senderHasVoice), not(outage), not(pictureStopped),
