@@ -19,7 +19,8 @@ import (
 const (
 	// A hidden app's report of over backgroundReportMs can hold faults that have nothing to do with each other.
 	backgroundReportMs = 3 * LongMs
-	// A second is shared if sharedExcessPercent more of the relay's viewers were hit in it than in the report's calm seconds, in which other tabs' long reports count as hit too.
+	// A second is shared if sharedExcessPercent more of the relay's viewers were hit in it than in the report's calm seconds.
+	// Other tabs' long reports count as hit in those too.
 	sharedExcessPercent = 25
 	// One viewer loses up to unluckyPercent of what the average victim of the same fault does, and no less than luckyPercent of what the average viewer does.
 	unluckyPercent = 130
@@ -91,29 +92,49 @@ func sharedLossIn(grid *window.Grid, all []window.Series, stream window.Stream, 
 	for _, c := range all[at].Cells {
 		fullestMs = max(fullestMs, c.WatchedMs)
 	}
+	// It takes two neighbours. The counts have the long report itself too, but only in its last seconds.
+	twoMs := func(c window.Cell) int64 {
+		return leastSharedMs + secondOf(grid, c).Intersect(clock.Span{From: during.To - window.Reach, To: during.To}).Length()
+	}
 	// Those in trouble are the first to report, so a second on which few have says nothing.
 	const quorumOneIn = 4
 	var cells []window.Cell
 	var hitPercents []int64
 	for _, c := range all[at].Cells {
-		if c.WatchedMs >= max(severalMs, fullestMs/quorumOneIn) && secondOf(grid, c).Overlaps(during) {
+		if c.WatchedMs >= max(twoMs(c), fullestMs/quorumOneIn) && secondOf(grid, c).Overlaps(during) {
 			cells, hitPercents = append(cells, c), append(hitPercents, stat.Percent(c.HitMs, c.WatchedMs))
 			shared.witnessed = appendSpan(shared.witnessed, secondOf(grid, c))
 		}
 	}
 	slices.Sort(hitPercents)
-	for _, c := range cells {
+	manyHit := func(c window.Cell) bool {
 		calmPercent := min(hitPercents[len(cells)/4], MostPercent)
-		// The viewer's own report is among those that are hit.
-		if c.HitMs < severalMs || stat.Percent(c.HitMs, c.WatchedMs) < calmPercent+sharedExcessPercent {
-			continue
+		return c.HitMs >= twoMs(c) && stat.Percent(c.HitMs, c.WatchedMs) >= calmPercent+sharedExcessPercent
+	}
+	for i, c := range cells {
+		second := secondOf(grid, c)
+		switch {
+		case manyHit(c):
+			shared.add(second, c, c.HitMs)
+			// A fault that is still on where the grid must end may have lasted as long as the report.
+			for second.To >= grid.Span.To && second.To < during.To {
+				second = second.Widen(-1000, 1000)
+				shared.add(second, c, c.HitMs)
+			}
+		case slices.ContainsFunc(cells[max(0, i-1):min(len(cells), i+2)], manyHit):
+			// A fault begins and ends within a second, and so hits only some reports in it.
+			shared.add(second, c, c.WatchedMs)
 		}
-		lostMs := max(0, c.LostMs-c.QuietMs)
-		second := Loss{Span: secondOf(grid, c), LostMs: lostMs * 1000 / c.WatchedMs}
-		shared.seconds, shared.averageMs = append(shared.seconds, second), shared.averageMs+second.LostMs
-		shared.mostMs += min(1000, lostMs*1000/c.HitMs*unluckyPercent/100)
 	}
 	return shared
+}
+
+// add notes a second in which the viewers fared as in a cell. Its loss was that of victims who reported on so many ms.
+func (s *sharedLoss) add(second clock.Span, c window.Cell, victimsMs int64) {
+	lostMs := max(0, c.LostMs-c.QuietMs)
+	average := Loss{Span: second, LostMs: lostMs * 1000 / c.WatchedMs}
+	s.seconds, s.averageMs = append(s.seconds, average), s.averageMs+average.LostMs
+	s.mostMs += min(1000, lostMs*1000/victimsMs*unluckyPercent/100)
 }
 
 // apportioned is a session's account, read as two.
@@ -124,24 +145,26 @@ type apportioned struct {
 	shared, unwitnessed spans
 }
 
-// datedBy returns a session's episodes as its neighbours date them. If they date nothing, those are the ones that it is given.
-func (q *Search) datedBy(neighbours *pendingGrid, a *account.Account, asReported []*Episode) ([]*Episode, error) {
-	if neighbours == nil {
-		return asReported, nil
+// episodesAsDated returns a session's episodes, as its neighbours date them if they can.
+// It also returns the viewings whose losses may lie in the span, which are not those that the neighbours put outside it.
+func (q *Search) episodesAsDated(a *account.Account, viewings []*viewing, neighbours *pendingGrid) ([]*Episode, []*viewing, error) {
+	asReported, err := q.episodesOfSession(viewings)
+	if err != nil || neighbours == nil {
+		return asReported, viewings, err
 	}
 	series, err := q.await(neighbours)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	p := apportion(a, q.Span, &neighbours.Grid, series)
 	if len(p.shared) == 0 {
-		return asReported, nil
+		return asReported, viewings, nil
 	}
-	dated, err := q.episodesOfSession(viewingsOf(&p.dated))
+	shared, seconds, rest := unite(p.shared).widen(report.DefaultDur), viewingsOf(&p.dated), viewingsOf(&p.undated)
+	dated, err := q.episodesOfSession(seconds)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	shared, rest := unite(p.shared).widen(report.DefaultDur), viewingsOf(&p.undated)
 	for _, s := range dated {
 		s.DatedByOthers = shared.Overlap(s.Span) > 0
 	}
@@ -149,12 +172,23 @@ func (q *Search) datedBy(neighbours *pendingGrid, a *account.Account, asReported
 	for _, s := range undated {
 		s.part, s.sharedApart, s.Unwitnessed = privatePart, shared, p.unwitnessed.Overlap(s.Reported()) > LongMs
 	}
-	for _, v := range rest {
-		for _, b := range v.within(q.Span) {
-			q.UndatedOwnMs += min(b.lostMs, b.span.Intersect(q.Span).Length()) * one(q.Span.Cover(b.span) != q.Span)
+	q.UndatedOwnMs += mostUndatedIn(rest, q.Span)
+	if shared.Overlap(q.Span) == 0 {
+		viewings = slices.Concat(seconds, rest)
+	}
+	return append(dated, undated...), viewings, err
+}
+
+// mostUndatedIn is the most that the reports which lie only partly in a span can have lost in it.
+func mostUndatedIn(viewings []*viewing, span clock.Span) (ms int64) {
+	for _, v := range viewings {
+		for _, b := range v.within(span) {
+			if inside := b.span.Intersect(span); inside != b.span {
+				ms += min(b.lostMs, inside.Length())
+			}
 		}
 	}
-	return append(dated, undated...), err
+	return ms
 }
 
 // LeftOver reports whether the episode is what the neighbours' losses leave unexplained of a long report.

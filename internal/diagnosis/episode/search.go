@@ -149,20 +149,18 @@ func (q *Search) findAsViewer(audienceNext bool) (err error) {
 	if err := q.readSenders(suspected); err != nil {
 		return err
 	}
+	doubtful := make([][]*viewing, len(sessions))
 	for i, viewings := range sessions {
-		episodes, err := q.episodesOfSession(viewings)
-		if err != nil {
-			return err
-		}
-		if episodes, err = q.datedBy(neighbours[i], &q.Accounts[i], episodes); err != nil {
+		var episodes []*Episode
+		if episodes, doubtful[i], err = q.episodesAsDated(&q.Accounts[i], viewings, neighbours[i]); err != nil {
 			return err
 		}
 		q.Episodes, q.edges = append(q.Episodes, episodes...), append(q.edges, edgeLosses(viewings, q.Span)...)
 	}
 	// The witnesses may yet put such a report's episode outside the span, which does not clear the rest of it.
-	q.Undated = slices.ContainsFunc(slices.Concat(sessions...), undated)
+	q.Undated = slices.ContainsFunc(slices.Concat(doubtful...), undated)
 	if !slices.ContainsFunc(q.Episodes, func(s *Episode) bool { return s.Cost(q.Span) >= inSpanMs }) {
-		q.noteDoubts(sessions)
+		q.noteDoubts(doubtful)
 		q.Unconfirmed = q.awaitsSenders(suspected)
 		for _, viewings := range sessions {
 			q.followHints(viewings)

@@ -53,6 +53,43 @@ func sendersFaultEndedApart(f *facts) bool {
 	return !unfinished(f) && !senderVague(f) && stat.Distance(relays.To, f.CoreSpan().To) > sameStartMs+f.ErrMs
 }
 
+// relayFailedAnotherWay: that sample lost far less of the other senders than this episode lost, or far more.
+// A relay that had taken over from the uplink would have failed this stream about as it failed those, so the uplink's fault went on.
+func relayFailedAnotherWay(f *facts) bool {
+	// With heavierBy points more loss than the relay's, the uplink cost more however early the relay took over.
+	// A relay that loses packets both ways takes up to twice as much from its own viewers, which is less than lighterOneIn.
+	const heavierBy, lighterOneIn = 20, 3
+	relays, known := f.harmToOthersOn(f.sender.Relay)
+	heavier := f.HarmPercent >= relays+heavierBy
+	lighter := lighterOneIn*f.HarmPercent < relays && !unfinished(f)
+	return known && !vaguelyTimed(f) && !f.Coarse && (heavier || lighter)
+}
+
+// harmToOthersOn is the percent of speech or packets that a relay's sample lost of the other senders during the episode, while it lost them.
+func (f *facts) harmToOthersOn(relay string) (percent int64, known bool) {
+	var lostMs, heardMs, lossPercents, pictures int64
+	for _, p := range f.peerLinks(relay) {
+		for _, r := range f.fromTheStart(p.Reports()) {
+			if r.Interval().From >= f.CoreSpan().To || !f.lostTheOthers(r) {
+				continue
+			}
+			for i := range r.Received {
+				t := &r.Received[i]
+				if t.From == f.From || t.EverPaused() {
+					continue
+				}
+				sample := symptom.Of(t, r.Interval().Length())
+				if _, ms := sample.Read(); t.Kind == report.Audio && t.ConcealedMs.Known() {
+					lostMs, heardMs = lostMs+ms, heardMs+sample.Dur
+				} else if t.Kind == report.Video {
+					lossPercents, pictures = lossPercents+sample.LossPercent(), pictures+1
+				}
+			}
+		}
+	}
+	return max(stat.Percent(lostMs, heardMs), lossPercents/max(1, pictures)), heardMs >= episode.SampledPeers*report.DefaultDur
+}
+
 // sendersRelaysViewersAloneLostAnother: several of them, and most, lost a sender whom those on other relays kept.
 func sendersRelaysViewersAloneLostAnother(f *facts) bool {
 	return f.anyOther(func(from string) bool {
