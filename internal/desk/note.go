@@ -34,6 +34,9 @@ func (a answer) reference(ticket string) string {
 				finding = append(finding, o.Kind)
 			}
 		}
+		if v.TooEarly {
+			finding = append(finding, "too early")
+		}
 		if v.Cohort != nil {
 			finding = append(finding, v.Cohort.Tag, v.Cohort.Value)
 		}
@@ -113,8 +116,8 @@ func (n *noteWriter) verdict(a answer) {
 		n.paragraph("", "Some reports are still awaited. Another note follows only if the final verdict differs.")
 	}
 	evidence := exactly(read.Room, read.Participant, read.From, read.To)
-	if read.Complaint != "" {
-		evidence.Set("complaint", string(read.Complaint))
+	if complaints := cmp.Or(string(verdict.ListOf(read.Complaints)), string(read.Complaint)); complaints != "" {
+		evidence.Set("complaint", complaints)
 	}
 	n.link("p", "Open the evidence in Freezeframe", evidence)
 }

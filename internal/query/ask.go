@@ -31,10 +31,8 @@ func (d *Service) AskParsed(ctx context.Context, t *ticketparse.Ticket, tz strin
 	if err != nil {
 		return nil, q.withStatus(err)
 	}
-	if opt.Complaint == "" {
-		if opt.Complaint = t.Complaint(); opt.Complaint == verdict.OfFreeze {
-			opt.besideFreeze = t.ComplaintBeside(verdict.OfFreeze)
-		}
+	if opt.Complaints == "" {
+		opt.Complaints = verdict.ListOf(q.ticket.ComplaintsAs(readings))
 	}
 	v, err := d.weigh(ctx, q, readings, opt)
 	if err != nil {

@@ -38,6 +38,9 @@ func TestSomebodyWhoseEarlierSessionIsAwaitedIsNotCalledAbsent(t *testing.T) {
 		!strings.HasPrefix(own.Advice, "Give no all-clear") || !strings.HasPrefix(own.Reply, "We cannot tell yet") {
 		t.Errorf("while her session is awaited:\n%s\n%s\n%s", own.Sentence, own.Advice, own.Reply)
 	}
+	if !own.TooEarly || anothers.TooEarly {
+		t.Errorf("too early: %v while her session is awaited, and %v while Bob's is", own.TooEarly, anothers.TooEarly)
+	}
 	if !strings.Contains(anothers.Sentence, "was not in the room") {
 		t.Errorf("while Bob's is: %s", anothers.Sentence)
 	}

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -51,11 +50,17 @@ func (r *overheard) Round(q rules.Question) (rules.Answer, error) {
 
 // observe adds the observations to the verdict of a hearing.
 func (d *Service) observe(ctx context.Context, h *hearing, v *verdict.Verdict, opt Options) error {
-	complaint := opt.Complaint
-	if v.Side == verdict.None {
-		complaint = cmp.Or(opt.besideFreeze, complaint)
+	complaints, _ := opt.Complaints.Each()
+	// Where there was no freeze, the other complaints are the ones to answer first.
+	if len(complaints) > 1 && complaints[0] == verdict.OfFreeze && v.Side == verdict.None {
+		complaints = append(complaints[1:], verdict.OfFreeze)
 	}
-	v.Reading.Complaint = complaint
+	if len(complaints) > 0 {
+		v.Reading.Complaint = complaints[0]
+	}
+	if len(complaints) > 1 {
+		v.Reading.Complaints, _ = opt.Complaints.Each()
+	}
 	// Whether the finding rests on the panel does not depend on whom an observation counts.
 	defer func(judged panelUse) { h.panel = judged }(h.panel)
 	now := clock.Always.To
@@ -63,7 +68,7 @@ func (d *Service) observe(ctx context.Context, h *hearing, v *verdict.Verdict, o
 		now = d.now().UnixMilli()
 	}
 	err := observation.Add(v, &observation.Ticket{
-		Participant: h.participant, Span: h.span, Complaint: complaint, Now: now,
+		Participant: h.participant, Span: h.span, Complaints: complaints, Now: now,
 		// A crowd that has only just joined has few reports, and owes many.
 		Audience: max(h.audience(), h.first.Coverage.Missing),
 		Accounts: h.heard.own, Registrations: h.first.Registrations, EarlierSessionAwaited: h.awaitsEarlierSession(),

@@ -121,7 +121,7 @@ func TestAVerdictAnswersTheComplaintFirst(t *testing.T) {
 			counted := tampered{rooms, func(*scan.Question, *scan.Answer) error { rounds++; return nil }}
 			ask := func(complaint verdict.Complaint) (*verdict.Verdict, int) {
 				rounds = 0
-				v, err := query.New(counted, rooms.End).Verdict(t.Context(), "1", "u-"+c.who, clock.Span{From: at(10), To: at(80)}, query.Options{Complaint: complaint})
+				v, err := query.New(counted, rooms.End).Verdict(t.Context(), "1", "u-"+c.who, clock.Span{From: at(10), To: at(80)}, query.Options{Complaints: verdict.ComplaintList(complaint)})
 				if err != nil {
 					t.Fatal(err)
 				}

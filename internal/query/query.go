@@ -76,10 +76,8 @@ type Options struct {
 	Participant, Room string
 	// Culprit chooses among episodes that no span sets apart. The verdict is on the worst that blames this one, if any does.
 	Culprit string
-	// Complaint is what the verdict answers first. Free text is read for it, unless it is set.
-	Complaint verdict.Complaint `cbor:",omitempty"`
-	// besideFreeze is what else a text complains of. It is answered if there was no freeze, as that would be no all-clear.
-	besideFreeze verdict.Complaint
+	// Complaints are what the verdict answers. Free text is read for them, unless they are set.
+	Complaints verdict.ComplaintList `cbor:",omitempty"`
 	// At is when a free-text ticket was written, in Unix ms, or 0 for now.
 	At int64
 }

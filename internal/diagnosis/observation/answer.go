@@ -14,20 +14,22 @@ import (
 
 const stillComing = " Data on that time is still coming in, so we will look again in a few minutes."
 
-// answer words the verdict, so that what answers the complaint comes first. If nothing happened, it changes nothing.
+// answer words the verdict, so that it answers each complaint, and the first one first. If nothing happened, it changes nothing.
 func (o *observer) answer() {
-	v, lead := o.verdict, o.answering()
-	spot, blind := blindSpots[o.Complaint]
-	absent := !o.self.ever(o.Span, anyReport)
+	v := o.verdict
 	countEpisodes(v)
 	if o.tooEarly() {
 		o.withholdAllClear()
 	}
+	explaining, spots := o.answers()
 	switch {
-	case lead != nil:
-		o.leadWith(lead)
-	case blind && !absent && (spot.whole || v.Side == verdict.None):
-		o.admit(spot)
+	case o.findingAnswersFirst():
+	case len(explaining) > 0:
+		o.leadWith(explaining[0])
+		explaining = explaining[1:]
+	case len(spots) > 0 && (spots[0].whole || v.Side == verdict.None):
+		o.admit(spots[0])
+		spots = spots[1:]
 	case len(o.found) == 0:
 	case v.Side == verdict.None, v.Side == verdict.Inconclusive && o.found[0].isAll():
 		// With no episode to tell of, whatever else happened is likely to be what they mean.
@@ -36,6 +38,72 @@ func (o *observer) answer() {
 	if f := o.first(func(f found) bool { return f.Kind == verdict.Meanwhile }); f != nil {
 		v.Sentence = withoutStop(v.Sentence) + "; meanwhile, " + strings.ToLower(f.clause[:1]) + f.clause[1:] + "."
 	}
+	for _, f := range explaining {
+		o.tellToo(f)
+	}
+	for _, spot := range spots {
+		o.unmeasuredToo(spot.what)
+		o.add("The reports do not measure "+spot.what+".", spot.advice, spot.reply())
+	}
+	// An all-clear claims only what was understood.
+	if o.complainsOf(verdict.OfOther) && o.allClear() && o.wasHeard() {
+		o.unmeasuredToo(unrecognised)
+		o.add(checkedSentence, checkedAdvice, checkedReply)
+	}
+}
+
+// wasHeard reports whether any report tells of the person in the span.
+func (o *observer) wasHeard() bool { return o.self.ever(o.Span, anyReport) }
+
+// findingAnswersFirst reports whether the first complaint is a freeze, and the finding is all there is to say of it.
+func (o *observer) findingAnswersFirst() bool {
+	freezeFirst := len(o.Complaints) > 0 && o.Complaints[0] == verdict.OfFreeze
+	return freezeFirst && o.verdict.Start != 0 && o.answering(verdict.OfFreeze) == nil
+}
+
+// answers returns the observations that explain the complaints, and what is not measured of those that nothing explains.
+func (o *observer) answers() (explaining []*found, spots []blindSpot) {
+	for _, complaint := range o.Complaints {
+		spot, blind := blindSpots[complaint]
+		// An episode is taken to explain a complaint that could be one, unless the ticket tells the two apart.
+		mayBeEpisode := !spot.whole && (len(o.Complaints) == 1 || complaint == verdict.OfNoSound)
+		switch f := o.answering(complaint); {
+		case f != nil:
+			if !slices.Contains(explaining, f) {
+				explaining = append(explaining, f)
+			}
+		case blind && o.wasHeard() && (o.verdict.Side == verdict.None || !mayBeEpisode):
+			spots = append(spots, spot)
+		}
+	}
+	return explaining, spots
+}
+
+// tellToo answers a further complaint with an observation.
+func (o *observer) tellToo(f *found) {
+	switch {
+	case f.judged:
+	case f.advice == "":
+		o.verdict.Sentence += " " + f.Sentence
+	default:
+		o.add(f.Sentence, f.advice, "Also, "+f.told+". "+f.next)
+	}
+}
+
+// add puts more words after those of the verdict.
+func (o *observer) add(sentence, advice, reply string) {
+	v := o.verdict
+	v.Sentence, v.Advice, v.Reply = v.Sentence+" "+sentence, v.Advice+" "+advice, v.Reply+" "+reply
+	if v.ProvisionalReply != "" {
+		v.ProvisionalReply += " " + reply
+	}
+}
+
+func (o *observer) unmeasuredToo(what string) {
+	if o.verdict.Unmeasured != "" {
+		what = o.verdict.Unmeasured + "; " + what
+	}
+	o.verdict.Unmeasured = what
 }
 
 // tooEarly reports whether no episode was found only for want of an earlier session's reports, as all others began after the span did.
@@ -50,14 +118,17 @@ func (o *observer) allClear() bool { return o.verdict.Side == verdict.None && !o
 // withholdAllClear says what is awaited, in the place of "no episode".
 func (o *observer) withholdAllClear() {
 	v := o.verdict
+	v.TooEarly = true
 	v.Sentence = "Too early to tell: " + o.self.name + " has joined again since, and the reports of their earlier session have yet to come."
 	v.Advice = "Give no all-clear. Ask again once the reports of their earlier session have come."
 	v.Reply, v.ProvisionalReply = "We cannot tell yet what happened."+stillComing, ""
 }
 
-// answering returns the gravest observation that explains the complaint, or nil.
-func (o *observer) answering() *found {
-	return o.first(func(f found) bool { return slices.Contains(f.answers, o.Complaint) })
+// answering returns the gravest observation that explains a complaint, or nil. Any of the person's own may explain one that was not recognised.
+func (o *observer) answering(complaint verdict.Complaint) *found {
+	return o.first(func(f found) bool {
+		return slices.Contains(f.answers, complaint) || complaint == verdict.OfOther && f.Kind != verdict.Meanwhile
+	})
 }
 
 // leadWith puts an observation in the place of an all-clear, and before any other finding.
@@ -90,7 +161,7 @@ func (o *observer) leadWith(f *found) {
 func (o *observer) admit(spot blindSpot) {
 	v := o.verdict
 	v.Unmeasured = spot.what
-	advice, reply := "Give no all-clear. "+spot.advice, "We cannot measure "+spot.what+", so our records cannot rule out what you describe. "+spot.next
+	advice, reply := "Give no all-clear. "+spot.advice, spot.reply()
 	if !o.allClear() {
 		v.Sentence = "The reports do not measure " + spot.what + ". Apart from that: " + v.Sentence
 		o.counselFirst(advice, reply)

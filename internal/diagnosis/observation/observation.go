@@ -48,7 +48,8 @@ type Room interface {
 type Ticket struct {
 	Participant string
 	Span        clock.Span
-	Complaint   verdict.Complaint
+	// Complaints are in the order in which they are answered.
+	Complaints []verdict.Complaint
 	// Now is when it is asked. Once the span is closed, it is the end of time, so that a recording gives the same.
 	Now int64
 	// Audience is about how many sessions were in the room.
@@ -78,6 +79,8 @@ func Add(v *verdict.Verdict, t *Ticket, room Room) (err error) {
 	o.answer()
 	return err
 }
+
+func (t *Ticket) complainsOf(c verdict.Complaint) bool { return slices.Contains(t.Complaints, c) }
 
 // observer is the search for one ticket's observations.
 type observer struct {

@@ -108,7 +108,7 @@ func (o *observer) delayOf(p person) {
 		return r.RTT.Int() > slowRoundTripMs && r.UnheardMs.Int() <= 0 && (len(r.Received) == 0 || receives(r))
 	})
 	least := int64(lastingMs)
-	if o.Complaint == verdict.OfDelay {
+	if o.complainsOf(verdict.OfDelay) {
 		least = noticedMs
 	}
 	if span.Length() < least {
@@ -128,7 +128,11 @@ func (o *observer) delayOf(p person) {
 
 // sendersSide looks among the senders for what the person's own reports do not explain. It takes a round, so only a complaint starts it.
 func (o *observer) sendersSide() error {
-	if o.Complaint != verdict.OfNoSound && o.Complaint != verdict.OfDelay || o.answering() != nil {
+	// Words that were not recognised may mean either, unless an episode explains them.
+	anything := o.complainsOf(verdict.OfOther) && o.verdict.Side == verdict.None
+	open := func(c verdict.Complaint) bool { return (anything || o.complainsOf(c)) && o.answering(c) == nil }
+	late, soundless := open(verdict.OfDelay), open(verdict.OfNoSound)
+	if !late && !soundless {
 		return nil
 	}
 	last := o.self.latestBy(o.Span.To, func(r *account.Placed) bool { return len(r.Received) > 0 })
@@ -140,8 +144,10 @@ func (o *observer) sendersSide() error {
 		return err
 	}
 	for _, sender := range senders {
-		if o.Complaint == verdict.OfDelay {
+		if late {
 			o.delayOf(sender)
+		}
+		if !soundless {
 			continue
 		}
 		// With another voice to hear, one muted sender is no reason for silence.

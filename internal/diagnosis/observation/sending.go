@@ -63,14 +63,18 @@ func (o *observer) ownSending() error {
 	if o.first(func(f found) bool { return f.Kind == verdict.NeverConnected }) != nil {
 		return nil
 	}
-	switch {
-	case o.Complaint == verdict.OfNotSeen:
+	unseen := o.complainsOf(verdict.OfNotSeen)
+	if unseen {
 		o.switchedOff(o.self, camera, noticedMs, verdict.OfNotSeen)
-		return o.notForwarded(camera, verdict.OfNotSeen)
-	case o.Complaint == verdict.OfNotHeard:
+		if err := o.notForwarded(camera, verdict.OfNotSeen); err != nil {
+			return err
+		}
+	}
+	switch {
+	case o.complainsOf(verdict.OfNotHeard):
 		o.switchedOff(o.self, microphone, noticedMs, verdict.OfNotHeard)
 		o.silentMicrophone()
-	case !o.meantToSpeak():
+	case unseen, !o.meantToSpeak():
 		return nil
 	case o.self.ever(clock.Always, microphone.on):
 	case o.self.ever(o.Span, microphone.listed) || o.self.ever(o.Span, hearsOthers) && o.self.ever(o.Span, camera.on):

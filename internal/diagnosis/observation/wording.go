@@ -214,6 +214,18 @@ type blindSpot struct {
 	whole bool
 }
 
+func (s blindSpot) reply() string {
+	return "We cannot measure " + s.what + ", so our records cannot rule out what you describe. " + s.next
+}
+
+// These take the all-clear back from a ticket with words that were not recognised, and say what was checked.
+const (
+	unrecognised    = "a complaint that was not recognised"
+	checkedSentence = "The ticket may complain of something that was not recognised: only lost picture or speech, the connection and its delay were checked."
+	checkedAdvice   = "Give no all-clear before you have read what they complain of."
+	checkedReply    = "We checked only for lost picture or sound, and for a broken or slow connection, so our records cannot rule out anything else that you describe."
+)
+
 var blindSpots = map[verdict.Complaint]blindSpot{
 	verdict.OfEcho: {
 		what: "echo", whole: true,

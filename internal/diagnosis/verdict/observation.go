@@ -58,10 +58,41 @@ const (
 	OfBeingDropped Complaint = "dropped"
 	OfLipSync      Complaint = "lip-sync"
 	OfEcho         Complaint = "echo"
+	// OfOther stands for words in which none of the others was recognised.
+	OfOther Complaint = "other"
 )
 
 // Complaints lists them all.
-var Complaints = []Complaint{OfFreeze, OfNoSound, OfNotHeard, OfNotSeen, OfBlur, OfDelay, OfFailedJoin, OfBeingDropped, OfLipSync, OfEcho}
+var Complaints = []Complaint{OfFreeze, OfNoSound, OfNotHeard, OfNotSeen, OfBlur, OfDelay, OfFailedJoin, OfBeingDropped, OfLipSync, OfEcho, OfOther}
 
 // Known reports whether it is one of the Complaints.
 func (c Complaint) Known() bool { return slices.Contains(Complaints, c) }
+
+// ComplaintList is a ticket's complaints in order, joined by commas. That is how an address has them, and it can be a key.
+type ComplaintList string
+
+// ListOf joins some complaints.
+func ListOf(complaints []Complaint) ComplaintList {
+	var names []string
+	for _, c := range complaints {
+		names = append(names, string(c))
+	}
+	return ComplaintList(strings.Join(names, ","))
+}
+
+// Each returns its complaints, each once. It stops at the first that is not known, and reports whether all were.
+func (l ComplaintList) Each() (complaints []Complaint, known bool) {
+	if l == "" {
+		return nil, true
+	}
+	for name := range strings.SplitSeq(string(l), ",") {
+		c := Complaint(name)
+		if !c.Known() {
+			return complaints, false
+		}
+		if !slices.Contains(complaints, c) {
+			complaints = append(complaints, c)
+		}
+	}
+	return complaints, true
+}

@@ -33,8 +33,9 @@ type Reading struct {
 	Zone        string `json:"tz"`
 	// Culprit is set if the ticket asked for the worst of one culprit's episodes.
 	Culprit string `json:"culprit,omitzero"`
-	// Complaint is what the ticket says went wrong, if it does.
-	Complaint Complaint `json:"complaint,omitzero"`
+	// Complaint is what the ticket says went wrong, if it does. If it says several things, Complaints has them all.
+	Complaint  Complaint   `json:"complaint,omitzero"`
+	Complaints []Complaint `json:"complaints,omitempty"`
 	// OtherTimes is set for free text.
 	OtherTimes *OtherTimes `json:"other_times,omitzero"`
 }

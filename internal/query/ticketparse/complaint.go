@@ -76,34 +76,59 @@ var (
 	carriers = []string{"get", "been", "have", "had", "see", "notice", "experience", "or", "nor"}
 )
 
-// Complaint returns the first thing that the ticket says went wrong, or "". It looks in the message that gives the time, and then in newer ones.
-func (t *Ticket) Complaint() verdict.Complaint { return t.ComplaintBeside(noComplaint) }
-
-// ComplaintBeside returns the first complaint of another kind than the given one, or "".
-func (t *Ticket) ComplaintBeside(but verdict.Complaint) verdict.Complaint {
+// Complaints returns what the ticket is recognised to say went wrong, in order. It looks in the message that gives the time, and then in newer ones.
+func (t *Ticket) Complaints() (made []verdict.Complaint) {
 	for _, m := range slices.Concat([]*message{t.When.source}, t.When.newer) {
-		if complaint := m.complaint(but); complaint != "" {
-			return complaint
-		}
+		made, _ = m.complaints(made, m.all())
 	}
-	return ""
+	return made
 }
 
-func (m *message) complaint(but verdict.Complaint) verdict.Complaint {
-	var clause []string
-	for i := range m.tokens {
-		t := &m.tokens[i]
-		if t.pause >= comma {
-			if complaint := complaintIn(clause, but); complaint != "" {
-				return complaint
-			}
-			clause = clause[:0]
-		}
-		if !t.signature && !m.mayBeName(i) {
-			clause = slices.AppendSeq(clause, strings.FieldsSeq(t.key))
+// ComplaintsAs is Complaints once the names in the text are known. It ends in OfOther if the text may complain of something else.
+//
+// No list has every wording, so words are not taken for a freeze by default. If none is recognised, all that goes beyond
+// a person, a room, a time and courtesies is such a complaint. Beside a recognised one, it takes a clause of its own.
+func (t *Ticket) ComplaintsAs(read *Readings) []verdict.Complaint {
+	made, m := t.Complaints(), read.text
+	for c := m.clauseAt(0); c.first < c.end; c = m.clauseAt(c.end) {
+		if len(made) == 0 && m.saysSomething(c) || len(made) > 0 && m.mayComplainToo(c) {
+			return append(made, verdict.OfOther)
 		}
 	}
-	return complaintIn(clause, but)
+	return made
+}
+
+// saysSomething reports whether a clause has more than a person, a room, a time and courtesies.
+func (m *message) saysSomething(c extent) bool {
+	return !every(c, func(i int) bool { return m.frames(i) || m.tokens[i].signature || m.tokens[i].is(plea) })
+}
+
+// mayComplainToo reports whether a clause with no listed phrase tells of a trouble, or goes on from one to tell of more.
+func (m *message) mayComplainToo(c extent) bool {
+	opening := &m.tokens[c.first]
+	if opening.signature || !m.saysSomething(c) || m.hasKind(c, well, footer) {
+		return false
+	}
+	listed := func(e extent) bool { _, found := m.complaints(nil, e); return found }
+	addsOn := opening.key == "and" || opening.key == "plus" || opening.key == "also" || opening.is(then)
+	tellsOfTrouble := m.troubleIn(c) >= 0 && m.hasKind(c, media, perceives)
+	return (tellsOfTrouble || addsOn && listed(extent{m.sentenceOf(c).first, c.first})) && !listed(c)
+}
+
+// complaints adds those of some tokens to the ones that have been made. Listed says that the tokens have a phrase, even if it is denied.
+func (m *message) complaints(made []verdict.Complaint, e extent) (_ []verdict.Complaint, listed bool) {
+	var clause []string
+	for i := e.first; i < e.end; i++ {
+		if t := &m.tokens[i]; !t.signature && !m.mayBeName(i) {
+			clause = slices.AppendSeq(clause, strings.FieldsSeq(t.key))
+		}
+		if i+1 == e.end || m.tokens[i+1].pause >= comma {
+			var found bool
+			made, found = complaintsIn(made, clause)
+			clause, listed = clause[:0], listed || found
+		}
+	}
+	return made, listed
 }
 
 // mayBeName reports whether a word has a capital that its place does not explain, or is beside one: "room Echo", "Echo Lee".
@@ -117,23 +142,27 @@ func (m *message) mayBeName(i int) bool {
 	return t.pause == space || surnameFollows
 }
 
-// complaintIn returns the first complaint in the words of a clause that is not denied, and is of another kind than but.
-func complaintIn(words []string, but verdict.Complaint) verdict.Complaint {
+// complaintsIn is complaints for the words of a clause.
+func complaintsIn(made []verdict.Complaint, words []string) (_ []verdict.Complaint, listed bool) {
 	var denied, apologises bool
 	for words = plainly(words); len(words) > 0; {
 		meaning, length := complaintPhrases().longest(words)
+		listed = listed || meaning != ""
+		ofAnother := words[0] == "his" || words[0] == "her"
 		switch complaint := verdict.Complaint(meaning); {
 		case complaint == "":
 			denied = slices.Contains(denials, words[0]) || denied && slices.Contains(carriers, words[0])
 			apologises = apologises || words[0] == apologising
-		case complaint == noComplaint, complaint == but, complaint == verdict.OfDelay && apologises:
+		case complaint == noComplaint, complaint == verdict.OfDelay && apologises:
 		case denied && !slices.Contains(denials, words[0]): // "no freezing no sound" still tells of the second
+		case ofAnother && slices.Contains(made, verdict.OfNoSound): // "I could not hear Jon, his mic was off"
 		default:
-			return complaint
+			each, _ := verdict.ComplaintList(meaning).Each()
+			made = append(made, slices.DeleteFunc(each, func(c verdict.Complaint) bool { return slices.Contains(made, c) })...)
 		}
 		words = words[length:]
 	}
-	return ""
+	return made, listed
 }
 
 // missesWriter reports whether the token at i is the subject of words such as "couldn't hear me".
@@ -148,5 +177,5 @@ func (m *message) failsToJoin(i int) bool {
 
 // AboutEverybody reports whether the ticket complains of a trouble that a crowd had: "it froze for everyone".
 func (t *Ticket) AboutEverybody() bool {
-	return t.When.source.find(crowd) != nil && t.Complaint() != ""
+	return t.When.source.find(crowd) != nil && len(t.Complaints()) > 0
 }

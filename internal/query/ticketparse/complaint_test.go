@@ -1,6 +1,7 @@
 package ticketparse
 
 import (
+	"cmp"
 	"testing"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
@@ -35,7 +36,7 @@ func TestComplaint(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got := ticket.Complaint(); got != want {
+		if got := cmp.Or(ticket.Complaints()...); got != want {
 			t.Errorf("%q is a complaint of %q, want %q", text, got, want)
 		}
 	}
@@ -164,7 +165,7 @@ func TestComplaintsAsPeopleTypeThem(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if got := ticket.Complaint(); got != want {
+			if got := cmp.Or(ticket.Complaints()...); got != want {
 				t.Errorf("%q is a complaint of %q, want %q", text, got, want)
 			}
 		}
@@ -173,7 +174,7 @@ func TestComplaintsAsPeopleTypeThem(t *testing.T) {
 
 func TestEveryPhraseIsOfAKnownComplaint(t *testing.T) {
 	for phrase, meaning := range complaintPhrases() {
-		if complaint := verdict.Complaint(meaning); complaint != "" && complaint != noComplaint && !complaint.Known() {
+		if _, known := verdict.ComplaintList(meaning).Each(); !known && verdict.Complaint(meaning) != noComplaint {
 			t.Errorf("%q is of %q", phrase, meaning)
 		}
 	}

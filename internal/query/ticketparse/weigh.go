@@ -31,6 +31,8 @@ type Reading struct {
 type Readings struct {
 	person      apierr.Candidate
 	complainant *Person
+	// text is the time's message, with the names and the room marked.
+	text *message
 	// stated are those that the text points to. Only evidence can tell them apart, so without any the ticket is asked back.
 	stated []Reading
 	// guessed are the times among those that are only offered, even if they alone have an episode.

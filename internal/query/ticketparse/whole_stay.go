@@ -16,7 +16,8 @@ const sameOccasion = 3 * hour
 // Stays within an hour in one room are one, as a rejoin begins another.
 func (l *listing) wholeStay(plain bool) []Reading {
 	m := l.text
-	complains := m.complaint(noComplaint) != "" || plain && l.split.Room != ""
+	made, _ := m.complaints(nil, m.all())
+	complains := len(made) > 0 || plain && l.split.Room != ""
 	// The stay's worst episode need not be the one "near the end".
 	meansAPart := m.find(position, stage) != nil
 	if l.untimed != noTimeOfDay || !complains || meansAPart || !l.dayIsSure() {

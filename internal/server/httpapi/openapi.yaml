@@ -1044,7 +1044,7 @@ components:
     optionalTo: {name: to, in: query, description: Not included in the span., schema: {$ref: "#/components/schemas/Time"}}
     step: {name: step, in: query, description: "Whole seconds in milliseconds, for up to 3,600 steps. The default is 1 s for up to 15 minutes, and then 2, 5, 10 or 30 s.", schema: {type: integer}}
     witnesses: {name: witnesses, in: query, description: List every witness and not just the first 100., schema: {type: string, enum: [all]}}
-    complaint: {name: complaint, in: query, description: "What the sentence, the advice and the reply answer first. It changes no finding.", schema: {$ref: "#/components/schemas/Complaint"}}
+    complaint: {name: complaint, in: query, explode: false, description: "What the sentence, the advice and the reply answer, with commas between several. It changes no finding.", schema: {type: array, items: {$ref: "#/components/schemas/Complaint"}}}
     wait: {name: wait, in: query, description: "Hold a provisional verdict for up to so many milliseconds, until its status changes, or its digest differs from `since`. The answer is then the verdict as it stands. A process that holds too many tickets answers 429.", schema: {type: integer, minimum: 0, maximum: 25000}}
     since: {name: since, in: query, description: "With `wait`: the digest that you have. Without it, only a change of status ends the wait.", schema: {type: string, pattern: "^[0-9a-f]{32}$"}}
     culprit: {name: culprit, in: query, description: "For episodes that overlap: judge the worst of those that blame this participant or relay. If none does, it changes nothing.", schema: {$ref: "#/components/schemas/Id"}}
@@ -1136,7 +1136,7 @@ components:
       required: [from, to]
       properties: {from: {$ref: "#/components/schemas/Time"}, to: {$ref: "#/components/schemas/Time"}}
     Kind: {type: string, enum: [audio, video, screen]}
-    Complaint: {type: string, description: What a customer says went wrong., enum: [freeze, no-sound, not-heard, not-seen, blur, delay, failed-join, dropped, lip-sync, echo]}
+    Complaint: {type: string, description: "What a customer says went wrong. `other` stands for words that were not recognised.", enum: [freeze, no-sound, not-heard, not-seen, blur, delay, failed-join, dropped, lip-sync, echo, other]}
     Role: {type: string, enum: [host, speaker, viewer]}
     Candidates:
       type: array
@@ -1426,6 +1426,7 @@ components:
                   side: {type: string, enum: [sender, relay, viewer]}
                   culprit: {type: string}
             unmeasured: {type: string, description: "What the complaint is about and the reports do not measure, in words. With it, the side `none` is no all-clear."}
+            too_early: {type: boolean, description: "The side is `none` only because the reports of an earlier session are still awaited. It is no all-clear."}
             earlier:
               description: On a revised verdict, the final one that was given before, if it had another digest. After a name in the room is erased, its sentence is a stock one.
               allOf:
@@ -1444,6 +1445,7 @@ components:
                     tz: {type: string}
                     culprit: {type: string}
                     complaint: {$ref: "#/components/schemas/Complaint"}
+                    complaints: {type: array, description: "All of them, if the ticket has several.", items: {$ref: "#/components/schemas/Complaint"}}
                     other_times:
                       description: For free text, what the person lost as a viewer in the same room at other times, so that a misread time shows. It is outside the digest.
                       type: object

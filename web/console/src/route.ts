@@ -103,8 +103,9 @@ export function href(route: Route): string {
   return "#" + query({ ...route, page: undefined });
 }
 
-export function questionOf({ reading: { room, participant, from, to, culprit, complaint } }: Verdict): Question {
-  return { room, participant, from, to, culprit, complaint };
+export function questionOf({ reading }: Verdict): Question {
+  const { room, participant, from, to, culprit, complaint, complaints } = reading;
+  return { room, participant, from, to, culprit, complaint: complaints?.join(",") ?? complaint };
 }
 
 /** Links makes the addresses of the pages that one page leads to, in its zones and with its ticket. */

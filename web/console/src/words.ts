@@ -71,14 +71,15 @@ export function blamesInBrief(blames: Blame[], senders: Someone[]): string {
 export const faultOf = ({ tag = "", value = "" }: { tag?: string; value?: string }) =>
   `fault of ${plain(tag)} ${plain(value)}`;
 
-type Observed = Pick<Verdict, "observations" | "unmeasured">;
+type Observed = Pick<Verdict, "observations" | "unmeasured" | "too_early">;
 
-/** A verdict with no episode gives no all-clear if something else happened, or if the complaint is not measured. */
-export const withholdsAllClear = ({ side, observations, unmeasured }: Blame & Observed) =>
-  side === "none" && Boolean(observations?.length ?? unmeasured);
+/** A verdict with no episode gives no all-clear if something else happened, or if it is not measured or not known yet. */
+export const withholdsAllClear = ({ side, observations, unmeasured, too_early }: Blame & Observed) =>
+  side === "none" && [observations?.length, unmeasured, too_early].some(Boolean);
 
 export function blameInWords(verdict: Blame & Pick<Verdict, "cohort"> & Observed): string {
   const { side, cause, culprit, cohort, unmeasured } = verdict;
+  if (verdict.too_early) return "Too early to tell";
   if (withholdsAllClear(verdict)) return unmeasured ? "Not measured" : "No freeze, but something else";
   if (cohort) {
     const shared = faultOf(cohort);

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Verdict } from "../src/api/types";
+import { blameInWords, withholdsAllClear } from "../src/words";
 import { office, shows } from "./rig/agent";
 import { eventually } from "./rig/cluster";
 import { around, at, crowd, Room, type Member, type Script, type Stretch } from "./rig/room";
@@ -152,4 +153,18 @@ test("a complaint that is not measured gets no all-clear, also after a reload", 
   await shows(agent.region("Verdict"), "Not measured", "do not measure echo", "We cannot measure echo");
   await agent.page.reload();
   await shows(agent.region("Verdict"), "Not measured");
+});
+
+test("words that are not recognised get no all-clear, and each complaint outlasts a reload", async (t) => {
+  await play({ id: "buzzes", people: [host, ...crowd(4)] });
+  const span = `from=${at(10)}&to=${at(50)}`;
+  const agent = await signedIn(t, page(`room=buzzes&participant=u-1&${span}&complaint=freeze,echo,other`));
+  await shows(agent.region("Verdict"), "Not measured", "do not measure echo", "not recognised");
+  await agent.page.reload();
+  await shows(agent.region("Verdict"), "do not measure echo", "not recognised");
+});
+
+test("a verdict that is too early to tell is not labelled as an all-clear", () => {
+  assert.equal(blameInWords({ side: "none", too_early: true }), "Too early to tell");
+  assert.ok(withholdsAllClear({ side: "none", too_early: true }));
 });

@@ -104,9 +104,17 @@ export interface Verdict extends Blame {
   cohort?: Cohort;
   observations?: { kind: string; start: number; end: number; sentence: string }[];
   unmeasured?: string;
+  too_early?: boolean;
   earlier?: Blame & { sentence: string; issued_at: number };
   reading: Someone &
-    Span & { room: string; tz: string; culprit?: string; complaint?: string; other_times?: OtherTimes };
+    Span & {
+      room: string;
+      tz: string;
+      culprit?: string;
+      complaint?: string;
+      complaints?: string[];
+      other_times?: OtherTimes;
+    };
   witness_count: number;
   witnesses: Witness[];
   rules_version: number;
