@@ -64,3 +64,21 @@ Listing each form would multiply the list. So words that mean the same are first
 
 A ticket about a whole room is asked back with the room's worst shared episode, and gets no verdict. Judging one of those who were hit in the writer's place would put a stranger's name on a customer's link.
 `low-resolution`, a long jitter buffer and a paused element need fields that reports do not have.
+
+## Words that are not recognised
+
+A text with no listed phrase counted as a freeze, and only one complaint was answered. A longer list would fail on the next wording, so the default is turned around: such words are the complaint `other`, which gets no all-clear.
+
+Sixty tickets were written before the change, by the model that made it, and most avoid the listed phrases on purpose. Every second one was kept aside. Their writer had no trouble, so only a freeze can be ruled out.
+
+| the 30 that were kept aside | before | after, at first sight |
+| --- | --- | --- |
+| all-clears among the 27 that complain of more than a freeze | 20 | 1 |
+| `other` among the 3 of a freeze alone | 0 | 1 |
+
+The miss was "video hung and next thing I know I'm in the lobby", whose second clause was passed over as a plea or an errand. That exception is gone, and all sixty are now test data.
+
+The cost is caution. Of 1,510 older labelled tickets that are answered, about a quarter have no listed phrase, and about one in thirty has `other` beside a listed one, often for a consequence: "it froze and I missed the answer". With an episode and no observation their words are unchanged.
+"No picture" and "black screen" stay `other`, as a picture can be decoded and never shown. A person's own mute is not looked for under `other`, since most viewers send nothing.
+
+The side of a verdict that is too early to tell stays `none`, because it is in the digest and a recording must give the same. `too_early` stands beside it.

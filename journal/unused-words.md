@@ -88,3 +88,18 @@ Coarser places were tried first. Any word beyond a plain complaint in the time's
 
 [A later fix](bugs/plain-tickets-asked-back.md) left 45 of the 48. Many of them tell of a second event in words that are each known, as in "I finally got the picture again at 20:30". The tests allow no more questions of the fresh sets.
 [The next design](whose-ticket.md) left 39, and has each answer list the person's other episodes.
+
+## What "no episode" needs
+
+23 tickets were left. Every earlier doubt also costs a ticket that has its episode, since it makes each rival reading need a clear finding. `all_clear.go` has doubts that count only if no reading has an episode, so they cannot add a question there.
+The table counts the needless questions among 2,554 labelled tickets that must be answered, with no episode anywhere.
+
+| the reader | of the 23, misread | questions |
+| --- | --- | --- |
+| before | 23 | 276 |
+| any further day or time with a stay, any word for a position, any sign of a place abroad, any day from a sentence that is no plain complaint | 5 | 328 |
+| each of those narrowed, and five more words in the lists (chosen) | 0 | 276 |
+
+The broad form asked about "Have a nice weekend!" and "Loved Sunday's class", which are plain mails. The narrow one is fitted to the 23, so it proves little of the next wording.
+Of 12 variants that were written afterwards, the old reader answered 3 and the new one 1: "Fischer Sdn Bhd", as it does not know that legal form.
+No list will have them all. So the reply to a mail with no episode now says which time was read, where it said only "at that time".

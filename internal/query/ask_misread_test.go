@@ -7,7 +7,6 @@ import (
 
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/apierr"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query"
 )
 
@@ -82,9 +81,6 @@ func TestNoAgreeingTicketGetsNoEpisodeUnderAnotherReading(t *testing.T) {
 // These people were in several rooms at once and on many days, so nearly any misreading fits a stay.
 func TestNoAgreeingTicketOfABusyPersonGetsNoEpisodeUnderAnotherReading(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expect(t, "gets no episode as") {
-		return
-	}
 	const dir = "testdata/tickets/overlapping"
 	expectNoOtherReading(t, dir, append(labelledTickets(t, dir+"/*.jsonl"), labelledTickets(t, dir+"/*/*.jsonl")...))
 }
@@ -124,6 +120,16 @@ func expectReadingOrQuestion(t *testing.T, dir string) {
 			expectQuestion(t, ticket.Text, err, true)
 		} else if r := v.Reading; ticket.misreads(r.Room, r.Participant, clock.Span{From: r.From, To: r.To}) {
 			t.Errorf("%q was read as %s", ticket.Text, r.Text)
+		}
+	}
+}
+
+func TestTheReplyToAMailWithNoEpisodeSaysWhichTimeWasRead(t *testing.T) {
+	service := ticketsService(t)
+	for range 3 { // a repeated question is answered from the last
+		v := orPanic(service.Ask(t.Context(), "Room 7731 froze on Saturday at 20:14.\nTom Lee", "Europe/Berlin", query.Options{At: tuesdayMorning}))
+		if strings.Count(v.Reply, "We looked at Sat 2 Jan 20:12 to 20:17 CET.") != 1 {
+			t.Errorf("the reply is %q", v.Reply)
 		}
 	}
 }

@@ -62,7 +62,7 @@ func (r *Split) readings(p *Person, t *Times, unheard bool) *Readings {
 		if !plain {
 			rs.remote, rs.countsBack = l.remote, o.relative
 			rs.unused, rs.leftOver = l.inRooms(l.unusedSpans(o)), l.leftOver(o)
-			rs.roomAside = l.mayMoveRoom()
+			rs.roomAside, rs.leftOpen = l.mayMoveRoom(), l.leftOpen(o)
 		}
 	}
 	rs.stays = l.inRooms(t.hours(l.stays, l.spansStated))
@@ -186,11 +186,7 @@ func (l *listing) stateZones(o *option) {
 		l.doubt = cmp.Or(l.doubt, fmt.Sprintf("%q is not a time zone that is known here", word))
 		l.guess(l.inZones(o, everyZone), "")
 	}
-	read := l.zonesOf(o)
-	local := func(z Zone) bool {
-		_, there := l.written.In(l.zones[z]).Zone()
-		return slices.ContainsFunc(read, func(zone *time.Location) bool { _, here := l.written.In(zone).Zone(); return here == there })
-	}
+	local := func(z Zone) bool { return l.isLocal(o, z) }
 	signs := slices.DeleteFunc(slices.Clone(l.signs), func(s sign) bool {
 		word := l.text.token(s.word)
 		return word.room || word.name || !o.ownZone && !l.text.besideZone(s.word)
@@ -207,6 +203,12 @@ func (l *listing) stateZones(o *option) {
 			l.guess(l.inZones(o, s.zones), "%s has several time zones", s.typed)
 		}
 	}
+}
+
+// isLocal reports whether a zone's clocks showed the same as those that an option is read by.
+func (l *listing) isLocal(o *option, z Zone) bool {
+	_, there := l.written.In(l.zones[z]).Zone()
+	return slices.ContainsFunc(l.zonesOf(o), func(zone *time.Location) bool { _, here := l.written.In(zone).Zone(); return here == there })
 }
 
 // inZones returns what an option means in some zones, the nearest to its own first.

@@ -52,6 +52,8 @@ type Readings struct {
 	doubt string
 	// leftOver is a word that no reading accounts for, and that may change what the ticket means.
 	leftOver string
+	// leftOpen is a doubt that counts only if no reading has an episode.
+	leftOpen string
 	// roomAside is a word by which the trouble may have been in another room, if the person was in one then.
 	roomAside string
 	// absent says that the person was there at no time that the text points to.
@@ -190,6 +192,9 @@ func (rs *Readings) Weigh(evidence Evidence) (Reading, error) {
 		return Reading{}, err
 	}
 	found := slices.IndexFunc(likely, judged.faulty)
+	if found < 0 {
+		rs.Doubt(rs.leftOpen)
+	}
 	switch {
 	case found >= 0 && rs.onlyFit(likely, found) && !slices.Contains(rs.guessed, likely[found].Span):
 		if err := rs.contest(s, likely, likely[found]); err != nil {

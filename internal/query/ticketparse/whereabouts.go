@@ -122,7 +122,7 @@ var (
 	international = regexp.MustCompile(`^\+(\d{8,})`)
 	// northAmerican is a number as it is written there, with no calling code.
 	northAmerican = regexp.MustCompile(`^(?:1[.-])?([2-9]\d\d)[ .-][2-9]\d\d[.-]\d{4}(?:$| )`)
-	phoneLabel    = regexp.MustCompile(`(?:^| )(?:tel|telefon|telephone|telefono|phone|mob|mobil|mobile|cell|handy|whatsapp|direct|fax)(?:$| )`)
+	phoneLabel    = regexp.MustCompile(`(?:^| )(?:tel|telefon|telephone|telefono|phone|mob|mobil|mobile|cell|handy|whatsapp|direct|fax|contact number)(?:$| )`)
 	phoneMarks    = strings.NewReplacer(" ", "", "-", "", ".", "", "/", "")
 )
 
