@@ -43,7 +43,7 @@ func (d *Service) weigh(ctx context.Context, q *inquiry, readings *ticketparse.R
 		t.verdict.Reading.OtherTimes = d.otherTimes(ctx, q, t.subject, readings)
 		// "At that time" is false if the time was misread. The customer can see that only if the reply says which it was.
 		if t.verdict.Side == verdict.None && !readings.Plain() {
-			t.verdict.Reply += " We looked at " + read.Span.String() + "."
+			t.verdict.Reply += " We looked at " + read.String() + "."
 		}
 	}
 	return t.verdict, t.err

@@ -122,8 +122,8 @@ func (l *listing) openZone(o *option) string {
 		case s.word >= 0 && !m.belowName(s.word) && !word.signature:
 		case s.zones != nil && !slices.ContainsFunc(s.zones, afar):
 			return ""
-		// A calling code or a domain that is surely abroad has a reading of its own. A town may have namesakes.
-		case s.word < 0 && s.zones != nil && !slices.ContainsFunc(s.zones, local):
+		// What is surely abroad has a reading of its own.
+		case m.isSure(s) && !slices.ContainsFunc(s.zones, local):
 			return ""
 		default:
 			open = cmp.Or(open, s.typed)
@@ -133,6 +133,15 @@ func (l *listing) openZone(o *option) string {
 		return ""
 	}
 	return open
+}
+
+// isSure reports whether a sign's zones are known. Those of a small town are not, as it may have namesakes, nor are a large country's.
+func (m *message) isSure(s sign) bool {
+	if s.word < 0 {
+		return s.zones != nil
+	}
+	zone, _ := m.placeFrom(s.word)
+	return zone != ""
 }
 
 // endsSignature reports whether the token at i is a proper name that closes the mail after the writer's: "Katherine Doyle | Whitby".
