@@ -44,7 +44,7 @@ func TestAComplaintThatIsNoFreezeNeedsNoQuestionBack(t *testing.T) {
 
 func TestATicketOnEverybodyIsToldOfTheRoomsWorstSharedEpisode(t *testing.T) {
 	d := hostsOutage("cam", 0).rooms(t).Service()
-	for text, told := range map[string]bool{"Room 1 froze for everybody at 20:12": true, "Room 1 froze at 20:12": false} {
+	for text, told := range map[string]bool{"Room 1 froze for everybody at 20:12": true, "everybody froze in room 1 around 20:12": true, "Room 1 froze at 20:12": false} {
 		_, err := d.Ask(t.Context(), text, "UTC", query.Options{})
 		if !apierr.Is(err, apierr.Invalid) || strings.Contains(err.Error(), "viewers lost") != told {
 			t.Errorf("%q: got %v", text, err)

@@ -45,7 +45,7 @@ func (l *listing) openTime(o *option) string {
 	switch {
 	case m.tokens[c.first].is(then) && m.hasKind(extent{sentence.first, c.first}, freezes) && told < 0:
 		// "It froze, and then my laptop died at 21:10"
-		return m.firstWord(c, func(i int) bool { return m.tokens[i].is(halts) })
+		return m.firstWord(c, func(i int) bool { return m.tokens[i].is(halts) && m.prev(i).is(suffers) })
 	case told < 0:
 		// "In the recording, at 19:20, it froze". One part of the meeting only says the time again: "near the end, at 19:20".
 		return m.firstWord(sentence, func(i int) bool {
