@@ -99,7 +99,9 @@ func (d *Service) episodesDuring(ctx context.Context, s *subject, span clock.Spa
 	stage, _ := d.stages.Get(s.id)
 	room := foreseen{people: append([]string{s.participant}, stage...), ends: rules.Reads(span)}
 	room.rounds = rounds(func(question *scan.Question) (*scan.Answer, error) {
-		question.Late = &room.ends // which has it batched with the rounds of other tickets
+		if question.Windows != nil {
+			question.Late = &room.ends // which has it batched with the rounds of other tickets
+		}
 		return s.room.Ask(ctx, question)
 	}).projected(s.participant)
 	answer, err := room.rounds(&scan.Question{Accounts: &scan.AccountsQuestion{Participants: room.people, Ends: room.ends}})

@@ -167,10 +167,15 @@ func (p *quorumRead) order() map[uint32][]string {
 	return order
 }
 
-// hasOwnCopy reports whether this process has a copy of a shard that is fit to be asked first.
-func (p *quorumRead) hasOwnCopy(shard uint32) bool {
-	replies := p.replies(shard)
-	return readIndex(replies) != 0 && slices.Contains(p.router.health.current(shard, replies), p.router.judges.self)
+// ownFirst is order, but begins with this node's own copy wherever that is fit to be asked first.
+func (p *quorumRead) ownFirst() map[uint32][]string {
+	order, self := p.order(), p.router.judges.self
+	for shard, copies := range order {
+		if replies := p.replies(shard); readIndex(replies) != 0 && slices.Contains(p.router.health.current(shard, replies), self) {
+			order[shard] = promote(copies, self)
+		}
+	}
+	return order
 }
 
 // nearReplies returns those of the nearest copies, unless those are so far behind that a few long round trips would be quicker.

@@ -30,7 +30,11 @@ func dear(q *scan.Question) bool {
 }
 
 // apart reports whether a request is a dear question on a large room.
-func (r *askRequest) apart() bool { return batched(&r.Room) && dear(r.Questions[0]) }
+func (r *askRequest) apart() bool {
+	q := r.Questions[0]
+	ofFewPeople := r.Only != nil && q.Late == nil && q.Windows == nil
+	return batched(&r.Room) && dear(q) && !ofFewPeople
+}
 
 type stepAsideKey struct{}
 

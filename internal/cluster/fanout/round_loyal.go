@@ -43,10 +43,42 @@ func huge(room *command.Room) bool { return room.Lanes-room.Retired >= hugeFrom 
 // loyal takes a room that has set a panel apart for a crowd, as its number of lanes alone does not say how large they are.
 func loyal(room *command.Room) bool { return huge(room) || batched(room) && len(room.Panel) > 0 }
 
-// cheapAnywhere reports whether a request costs about the same on any copy, and so is hedged in a crowd too.
-// A census reads no windows, and those of a scope's few lanes are kept on every copy, as are the names of a panel.
-func (r *askRequest) cheapAnywhere() bool {
-	return r.Only != nil || r.Questions[0].FindsInPanel() || !slices.ContainsFunc(r.Questions, func(q *scan.Question) bool { return !q.IsCensus() })
+// roundKind says which copies a round goes to.
+type roundKind int
+
+const (
+	// usualRound is any on a room that is no crowd. It goes to the usual copies while they are quick.
+	usualRound roundKind = iota
+	// loyalRound needs what a crowd's usual copies have made and kept.
+	loyalRound
+	// lightRound is on a crowd too, but costs about the same on any copy. It goes to this node's own, so that it need not be
+	// encoded or wait for another machine. A census reads no windows, and every copy keeps those of a scope's few lanes, and the panel's names.
+	lightRound
+	roundKinds
+)
+
+func (r *askRequest) kind() roundKind {
+	onlyCensuses := !slices.ContainsFunc(r.Questions, func(q *scan.Question) bool { return !q.IsCensus() })
+	switch {
+	case !loyal(&r.Room):
+		return usualRound
+	case onlyCensuses || r.Only != nil || r.Questions[0].FindsInPanel():
+		return lightRound
+	}
+	return loyalRound
+}
+
+// orderFor returns each shard's copies in the order in which a kind of round asks them.
+func (p *quorumRead) orderFor(ctx context.Context, kind roundKind) map[uint32][]string {
+	switch kind {
+	case loyalRound:
+		return p.loyalOrder(ctx)
+	case lightRound:
+		return p.ownFirst()
+	default:
+		p.awaitUsual()
+		return p.order()
+	}
 }
 
 // loyalOrder is order for a crowd. Which copy stands in for another does not depend on who answered first, so all processes agree.

@@ -59,16 +59,23 @@ func (m *room) noteCensus(q *scan.Question, all *heard) {
 	if q.Coverage != nil {
 		key.complainant = q.Coverage.Complainant
 	}
-	m.censuses[key] = taken
+	m.censuses[key], m.latestCensus = taken, taken
 }
 
 // censusFor returns the first round of the verdict that a question belongs to, if there is one.
+// Any census knows where its people are, so the latest serves a question on them that counts no late reports.
 func (m *room) censusFor(q *scan.Question) *census {
-	if q.Late == nil || q.IsCensus() {
+	if q.IsCensus() {
 		return nil
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	switch {
+	case q.Late == nil && (q.Accounts != nil || q.Trouble != nil):
+		return m.latestCensus
+	case q.Late == nil:
+		return nil
+	}
 	// An incident's jurors share one.
 	return cmp.Or(m.censuses[censusKey{*q.Late, q.Whole}], m.censuses[censusKey{late: *q.Late}])
 }
@@ -91,12 +98,12 @@ func panelLanes(info *command.Room, q *scan.Question) (numbers []int, only bool)
 func (c *census) scope(info *command.Room, q *scan.Question) []int {
 	lanes, ofPanel := panelLanes(info, q)
 	// A lane that was at rest in the census may have sessions of another time.
-	sameTime := c.time.Cover(q.Time()) == c.time
-	if !sameTime || !q.OnlyAccountsAndWindows() || q.Windows != nil && !ofPanel {
+	sawAll := c.totals.Resting == 0 || c.time.Cover(q.Time()) == c.time
+	people, personal := soughtBy(q)
+	if !sawAll || !personal || q.Windows != nil && !ofPanel {
 		return nil
 	}
 	numbers := append([]int{0}, lanes...)
-	people := q.Accounted()
 	if ofPanel {
 		// A sample of the audience has been drawn from the panel. Those who joined that for one verdict may be in any lane.
 		elsewhere := func(session string) bool { return !panel.Has(session, report.Viewer) }
@@ -116,12 +123,25 @@ func (c *census) scope(info *command.Room, q *scan.Question) []int {
 	return slices.Compact(numbers)
 }
 
+// soughtBy returns the people whose reports or trouble a question asks for, and whether it asks for nothing else but windows.
+func soughtBy(q *scan.Question) (people []string, only bool) {
+	rest := *q
+	people, rest.Trouble = q.Accounted(), nil
+	if q.Trouble != nil {
+		people = append(people, q.Trouble.Participant)
+	}
+	return people, rest.OnlyAccountsAndWindows()
+}
+
 // complete makes the answer of some lanes that of all.
-func (c *census) complete(a *scan.Answer, asked []int) {
+func (c *census) complete(a *scan.Answer, q *scan.Question, asked []int) {
+	if q.Trouble != nil {
+		a.Trouble.Lanes += c.totals.Lanes - c.totals.Resting - (a.Lanes - a.Resting)
+	}
 	a.Lanes, a.Resting = c.totals.Lanes, c.totals.Resting
 	a.Watermark, a.Expired = min(a.Watermark, c.totals.Watermark), max(a.Expired, c.totals.Expired)
 	for _, s := range c.sightings {
-		if !slices.Contains(asked, s.Lane) {
+		if q.Late != nil && !slices.Contains(asked, s.Lane) {
 			a.Late += s.Late
 		}
 	}
@@ -139,7 +159,7 @@ func (m *room) askScope(ctx context.Context, q *scan.Question) (*scan.Answer, er
 	}
 	request := m.request(q, asked, shardsOf(&asked, numbers))
 	request.Only = numbers
-	some, err := m.readScope(ctx, request)
+	some, err := m.read(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -149,7 +169,7 @@ func (m *room) askScope(ctx context.Context, q *scan.Question) (*scan.Answer, er
 	info := *m.router.placed(m.id, *some.Room)
 	m.heed(ctx, &info, some.Seen)
 	noteNames(ctx, m.id, q, &some.Answer)
-	c.complete(&some.Answer, numbers)
+	c.complete(&some.Answer, q, numbers)
 	return &some.Answer, m.learn(info, some.Seen)
 }
 

@@ -39,9 +39,10 @@ func (r *askRequest) queue() *fairqueue.Queue {
 // requestTurn lets a request's lanes into a queue.
 type requestTurn struct{ begun atomic.Bool }
 
-// do refuses a lane for waiting only if no other of the request has had a place. Otherwise it may have waited for nothing but those.
+// do lets a lane go first once another of the request has had a place, or a census would queue anew for each of a room's lanes.
+// Nor does it refuse the lane for waiting then, as it may have waited for nothing but those others.
 func (t *requestTurn) do(ctx context.Context, queue *fairqueue.Queue, room string, urgent bool, work func(fairqueue.Pause) error) error {
-	placed := false
+	placed, urgent := false, urgent || t.begun.Load()
 	err := queue.Do(ctx, room, urgent, func(pause fairqueue.Pause) error {
 		placed = true
 		t.begun.Store(true)

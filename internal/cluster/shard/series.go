@@ -87,22 +87,30 @@ func (v *view) reports(slot uint32, ends clock.Span, projected bool) (rows accou
 			add(row)
 		}
 	}
-	unsealed := func(saved *lane.Saved) {
-		switch {
-		case !ends.Contains(saved.At.End):
-		case projected:
+	v.eachUnsealed(slot, ends, func(saved *lane.Saved) {
+		if projected {
 			add(saved.Projected(&v.projector))
-		default:
+		} else {
 			add(account.Row{Layout: saved.Layout, Bytes: slices.Clone(saved.Row), At: saved.At})
 		}
-	}
-	for _, stretch := range v.held.stretches(ends) {
-		stretch.Each(slot, unsealed)
-	}
-	if v.held.lane.Waiting(slot, unsealed); tracks > maxAccountTracks {
+	})
+	if tracks > maxAccountTracks {
 		return nil, v.flooded(slot)
 	}
 	return rows, nil
+}
+
+// eachUnsealed visits a session's reports that end in a span and are not in history yet.
+func (v *view) eachUnsealed(slot uint32, ends clock.Span, visit func(*lane.Saved)) {
+	within := func(saved *lane.Saved) {
+		if ends.Contains(saved.At.End) {
+			visit(saved)
+		}
+	}
+	for _, stretch := range v.held.stretches(ends) {
+		stretch.Each(slot, within)
+	}
+	v.held.lane.Waiting(slot, within)
 }
 
 func tracksOf(row *account.Row) int {

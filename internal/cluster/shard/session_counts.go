@@ -38,15 +38,7 @@ func (v *view) CountsOf(slot uint32, ends clock.Span, pruning *summary.Pruning) 
 	}
 	unsealed := pruning.NewSet()
 	var row report.Row
-	add := func(saved *lane.Saved) {
-		if ends.Contains(saved.At.End) {
-			unsealed.Add(0, saved.At, saved.Layout, saved.Decode(&row))
-		}
-	}
-	for _, stretch := range v.held.stretches(ends) {
-		stretch.Each(slot, add)
-	}
-	v.held.lane.Waiting(slot, add)
+	v.eachUnsealed(slot, ends, func(saved *lane.Saved) { unsealed.Add(0, saved.At, saved.Layout, saved.Decode(&row)) })
 	return append(all, &unsealed.Counts), nil
 }
 

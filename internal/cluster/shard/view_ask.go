@@ -75,8 +75,8 @@ func (s *Shard) AskEach(ctx context.Context, name command.LaneName, sums []*Sum,
 			if sum.Err != nil {
 				continue
 			}
-			v.shard, v.held, v.number, v.givenUp = s, h, name.Number, givenUp
-			if err := v.addTo(sum, pause); err != nil {
+			v.shard, v.held, v.number, v.givenUp, v.pause = s, h, name.Number, givenUp, pause
+			if err := v.addTo(sum); err != nil {
 				sum.Err = s.explain(err)
 			}
 			v.empty()
@@ -98,24 +98,16 @@ func (v *view) empty() {
 }
 
 // addTo answers one question.
-//
-// Apply waits for the lane's readers, so no block is read under the lock. A pass
-// that meets a block that is not in memory notes it and goes on without; that
-// pass's answer is thrown away, the blocks are read, and the question is put again.
-func (v *view) addTo(sum *Sum, pause Pause) (err error) {
+func (v *view) addTo(sum *Sum) (err error) {
 	defer panics.Panic("a question to a lane", &err)
-	answer, err := v.draft(sum)
-	for len(v.wanted) > 0 {
-		if v.archived {
-			err = pause(v.load)
-		} else {
-			err = v.load()
+	var answer *scan.Answer
+	err = v.Again(func() (err error) {
+		if !v.makeSomeWindows(sum.Question) {
+			v.sight(sum.Question)
+			answer, err = scan.DraftAfter(&sum.Answer, sum.Question, v)
 		}
-		if err != nil {
-			return err
-		}
-		answer, err = v.draft(sum)
-	}
+		return err
+	})
 	if err != nil {
 		return err
 	}

@@ -66,10 +66,7 @@ func (c *WindowCache) age(now int64) {
 // makeSomeWindows reports whether the windows of the unsealed reports were so far behind that this pass has only added to them.
 // The first question on a keynote needs 100 ms for them all, which Apply must not wait for. Each pass does more, so that no flood outruns it.
 func (v *view) makeSomeWindows(q *scan.Question) (behind bool) {
-	if q.Windows == nil || q.Panel {
-		return false
-	}
-	for _, stretch := range v.held.stretches(q.Windows.Reads()) {
+	for _, stretch := range v.held.stretches(q.EverybodysWindows()) {
 		if stretch.CatchUpBy((1 + v.slices/4) * lane.WindowsSlice) {
 			v.slices, v.wanted = v.slices+1, append(v.wanted, v.givenUp)
 			return true

@@ -60,41 +60,74 @@ func (q *TollQuestion) Need() *summary.Need {
 // tollTaker is one lane's work on a question.
 type tollTaker struct {
 	*nominator
+	// sealed has the sets that are still to be read.
+	sealed   []*summary.Set
 	readings []*reading
 	toll     *Toll
 }
 
-// Read takes from a lane all that the question needs, given the sets of its Need. Most of the work is left to the
-// function that it returns, during which the lane may change. That gives up once late fails.
-func (q *TollQuestion) Read(lane Lane, sets []*summary.Set) (settle func(_ Senders, late func() error) (*Toll, error), err error) {
+// Revisit runs a reader while the lane stands still again. It may do so several times, and only the last counts.
+type Revisit func(read func(Lane) error) error
+
+// Settle completes a toll. It gives up once late fails.
+type Settle func(_ Senders, _ Revisit, late func() error) (*Toll, error)
+
+// Read takes from a lane what may change of it, given the sets of the question's Need. All else is left to the function that it returns.
+// A lane that waited for that would hold up its shard's reports, and with them every ticket on the room.
+func (q *TollQuestion) Read(lane Lane, sets []*summary.Set) Settle {
 	r := lane.Roster()
 	t := &tollTaker{nominator: newNominator(q, r.Len()), toll: &Toll{ByFault: make([]Totals, len(q.Faults)+1)}}
 	for _, s := range summary.Within(sets, q.Need().Ends) {
-		t.read(s)
+		if s.Decoded() {
+			t.sealed = append(t.sealed, s)
+		} else {
+			t.read(s)
+		}
 	}
 	for slot := range uint32(len(t.attendees)) {
-		a := &t.attendees[slot]
-		if !a.present {
-			a.nominations = nil
-			continue
-		}
-		a.Participant, a.Tags = r.Participant(slot), r.Tags(slot)
-		t.finish(a)
-	}
-	if t.entries >= mostEntries {
-		return nil, apierr.New(apierr.TooLarge, "this room had too much trouble to sum up at once; ask about a shorter span")
-	}
-	t.readings, t.toll.Estimated = t.chooseReadings()
-	for _, one := range t.readings {
-		// A session that is too large to read is one of which nothing is known.
-		if one.rows, err = lane.Reports(one.slot, q.ends(&t.attendees[one.slot], one.of)); err != nil && !apierr.Is(err, apierr.TooLarge) {
-			return nil, err
+		if !r.Vacant(slot) {
+			t.attendees[slot].Participant, t.attendees[slot].Tags = r.Participant(slot), r.Tags(slot)
 		}
 	}
-	return t.settle, nil
+	return t.settle
 }
 
-func (t *tollTaker) settle(senders Senders, late func() error) (*Toll, error) {
+// nominateAll reads the rest of the sets, and chooses whose reports to read.
+func (t *tollTaker) nominateAll() error {
+	for _, s := range t.sealed {
+		t.read(s)
+	}
+	for slot := range t.attendees {
+		if a := &t.attendees[slot]; a.present {
+			t.finish(a)
+		} else {
+			a.nominations = nil
+		}
+	}
+	if t.entries >= mostEntries {
+		return apierr.New(apierr.TooLarge, "this room had too much trouble to sum up at once; ask about a shorter span")
+	}
+	t.readings, t.toll.Estimated = t.chooseReadings()
+	return nil
+}
+
+func (t *tollTaker) readRows(lane Lane) (err error) {
+	for _, one := range t.readings {
+		// A session that is too large to read is one of which nothing is known.
+		if one.rows, err = lane.Reports(one.slot, t.ends(&t.attendees[one.slot], one.of)); err != nil && !apierr.Is(err, apierr.TooLarge) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *tollTaker) settle(senders Senders, revisit Revisit, late func() error) (*Toll, error) {
+	if err := t.nominateAll(); err != nil {
+		return nil, err
+	}
+	if err := revisit(t.readRows); err != nil {
+		return nil, err
+	}
 	if err := t.makeReadings(senders, late); err != nil {
 		return nil, err
 	}

@@ -18,6 +18,19 @@ func givenUp(lane Lane) func() error {
 	return func() error { return nil }
 }
 
+// Changing is a Lane that stands still only while an answer is drafted.
+type Changing interface {
+	// Again runs a reader while the lane stands still once more. It may do so several times, and only the last counts.
+	Again(read func() error) error
+}
+
+func again(lane Lane, read func() error) error {
+	if changing, is := lane.(Changing); is {
+		return changing.Again(read)
+	}
+	return read()
+}
+
 // mostGridLines bounds the streams, and the troubled streams on relays, in one lane's answer to a grid. Each takes about
 // 2 KB on its way to the asker. It is a meeting of 500 on 150 relays, or a full lane whose viewers all have ids of their own.
 const mostGridLines = 150_000

@@ -3,6 +3,8 @@ package scan
 import (
 	"reflect"
 	"slices"
+
+	"example.com/freezeframe/internal/lane/clock"
 )
 
 // Accounted returns the participants whose accounts the question asks for, in a list of its own.
@@ -26,4 +28,18 @@ func (q *Question) OnlyAccountsAndWindows() bool {
 // A verdict's counts the coverage. An incident's has nothing but the count of late reports.
 func (q *Question) IsCensus() bool {
 	return q.Late != nil && (q.Coverage != nil || q.Accounts == nil && q.Windows == nil && q.OnlyAccountsAndWindows())
+}
+
+// EverybodysWindows returns the time for which the question reads the windows of all of a lane's sessions.
+func (q *Question) EverybodysWindows() (ends clock.Span) {
+	if q.Windows != nil && !q.Panel {
+		ends = q.Windows.Reads()
+	}
+	if q.Crowd != nil {
+		ends = ends.Cover(q.Crowd.Cells.Reads())
+	}
+	if q.Toll != nil {
+		ends = ends.Cover(q.Toll.Need().Ends)
+	}
+	return ends
 }

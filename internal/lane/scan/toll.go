@@ -1,6 +1,8 @@
 package scan
 
 import (
+	"cmp"
+
 	"example.com/freezeframe/internal/diagnosis/timeline"
 	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lib/apierr"
@@ -21,10 +23,16 @@ func (a *Answer) toll(q *Question, lane Lane) error {
 	if err != nil {
 		return err
 	}
-	settle, err := q.Toll.Read(lane, sets)
-	late := givenUp(lane)
-	a.settle = func() (*timeline.Toll, error) { return settle(sendersOf(q.Toll), late) }
-	return err
+	settle := q.Toll.Read(lane, sets)
+	revisit := func(read func(timeline.Lane) error) error {
+		// The reports may be newer than the draft, so what the status rests on is read again with them.
+		return again(lane, func() error {
+			a.Expired = max(a.Expired, expired(lane))
+			return cmp.Or(a.late(q, lane), read(lane))
+		})
+	}
+	a.settle = func() (*timeline.Toll, error) { return settle(sendersOf(q.Toll), revisit, givenUp(lane)) }
+	return nil
 }
 
 func sendersOf(q *timeline.TollQuestion) timeline.Senders {

@@ -29,18 +29,21 @@ type Trouble struct {
 	Lanes int
 }
 
-// Archiving is a Lane of whose history some may be only in the archive.
-type Archiving interface {
-	// WindowsOnDisk is Windows without that part. Whole says that there is none.
-	WindowsOnDisk(need *summary.Need) (sets []*summary.Set, whole bool, err error)
+// Marking is a Lane that finds one session's marks without making the windows of all.
+type Marking interface {
+	// MarksOf visits those that overlap a span, but for any that are only in the archive. Whole says that none is.
+	MarksOf(slot uint32, span clock.Span, visit func(*summary.Interval)) (whole bool, err error)
 }
 
-func windowsOnDisk(lane Lane, need *summary.Need) (_ []*summary.Set, whole bool, _ error) {
-	if archiving, is := lane.(Archiving); is {
-		return archiving.WindowsOnDisk(need)
+func marksOf(lane Lane, slot uint32, span clock.Span, visit func(*summary.Interval)) (whole bool, _ error) {
+	if quick, is := lane.(Marking); is {
+		return quick.MarksOf(slot, span, visit)
 	}
-	sets, err := lane.Windows(need)
-	return sets, true, err
+	sets, err := lane.Windows(summary.MarksNeed(span))
+	for _, set := range sets {
+		set.Marks.OfSession(slot, span, visit)
+	}
+	return true, err
 }
 
 func (a *Answer) trouble(q *Question, lane Lane) error {
@@ -63,17 +66,14 @@ func (t *Trouble) search(lane Lane, slot uint32, span clock.Span) error {
 	if span.Empty() {
 		return nil
 	}
-	sets, whole, err := windowsOnDisk(lane, summary.MarksNeed(span))
+	whole, err := marksOf(lane, slot, span, func(mark *summary.Interval) {
+		// Marks has lost picture and speech under this sign too.
+		if mark.Traits.Sign() == symptom.Lossy {
+			t.Times = append(t.Times, mark.Span())
+		}
+	})
 	if !whole {
 		t.Lanes = 0
-	}
-	for _, set := range sets {
-		set.Marks.OfSession(slot, span, func(mark *summary.Interval) {
-			// Marks has lost picture and speech under this sign too.
-			if mark.Traits.Sign() == symptom.Lossy {
-				t.Times = append(t.Times, mark.Span())
-			}
-		})
 	}
 	return err
 }

@@ -115,6 +115,9 @@ func Open(stored Stored) (*Set, error) {
 	return Decode(b)
 }
 
+// Decoded reports whether the set was read from its stored form. It then never changes, and needs no lane's lock.
+func (s *Set) Decoded() bool { return s.sealed != nil }
+
 // Whole reports whether the set has all its parts, and Counts that serve any grid.
 func (s *Set) Whole() bool { return s.sealed == nil || s.sealed.whole }
 
