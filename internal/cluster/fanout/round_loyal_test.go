@@ -112,3 +112,29 @@ func TestAKeynoteIsLoyalAndWaitsForNoNodeThatItDoesNotRead(t *testing.T) {
 		time.Sleep(hedgeAfter)
 	})
 }
+
+func TestALightRoundGoesToTheNodesOwnCopiesUnlessTheyAreBehind(t *testing.T) {
+	const lagging = 1
+	copies := ring(3, 3)
+	self := promote(copies[0], usualCopies(copies)[0])[1]
+	bubble.Test(t, func(t *testing.T) {
+		r := &Router{peers: new(rpc.Client), judges: judges{self: self}}
+		r.moments = newMoments(func(shard uint32) []string { return copies[shard] }, func(addr string) (map[uint32]multiraft.Known, error) {
+			k := multiraft.Known{Self: placement.ReplicaID(addr[len(addr)-1]), Voters: 3, Index: 1000, Applied: 1000}
+			known := map[uint32]multiraft.Known{0: k, 1: k, 2: k}
+			if addr == self {
+				k.Applied, k.Lag = 900, time.Second
+				known[lagging] = k
+			} else {
+				time.Sleep(time.Millisecond)
+			}
+			return known, nil
+		})
+		for shard, order := range r.readQuorum(t.Context(), firstShards(3)).orderFor(t.Context(), lightRound) {
+			if own := order[0] == self; own == (shard == lagging) {
+				t.Errorf("%s asks shard %d in the order %v", self, shard, order)
+			}
+		}
+		time.Sleep(hedgeAfter)
+	})
+}

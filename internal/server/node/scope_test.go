@@ -3,9 +3,11 @@ package node_test
 import (
 	"bytes"
 	"fmt"
+	"reflect"
 	"testing"
 	"time"
 
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/cborenc"
@@ -45,6 +47,13 @@ func TestALaterRoundSkipsTheLanesThatCannotAddToItsAnswer(t *testing.T) {
 	scoped, whole := ask(room, nil, "u-9"), ask(open(), nil, "u-9")
 	if census.Late == 0 || len(whole.Accounts) != 1 || !bytes.Equal(cborenc.Marshal(scoped), cborenc.Marshal(whole)) {
 		t.Fatalf("some lanes answered %+v, and all of them %+v", scoped, whole)
+	}
+
+	trouble := func(room query.Room) scan.Trouble {
+		return must(room.Ask(c.ctx, &scan.Question{Trouble: &scan.TroubleQuestion{Participant: "u-9", Spans: []clock.Span{span.Widen(60_000, 60_000)}}})).Trouble
+	}
+	if scoped, whole := trouble(room), trouble(open()); len(whole.Times) == 0 || !reflect.DeepEqual(scoped, whole) {
+		t.Errorf("some lanes found the trouble %+v, and all of them %+v", scoped, whole)
 	}
 
 	joinLate(2)
