@@ -187,7 +187,7 @@ func (w watchedRoom) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, e
 	if q.Late != nil && q.Late.Overlaps(w.of.counted) {
 		w.of.rounds.Add(1)
 	}
-	if q.Late != nil && q.Late.Overlaps(w.of.outOfReach) {
+	if q.Late != nil && q.Late.Overlaps(w.of.outOfReach) || q.Accounts != nil && q.Accounts.Ends.Overlaps(w.of.outOfReach) {
 		return nil, apierr.New(apierr.Unavailable, "out of reach")
 	}
 	return w.Room.Ask(ctx, q)

@@ -109,10 +109,12 @@ func (r *cohortReading) search(ctx context.Context, c incident.Case) (*cohort.Fi
 	reads := scope.Reads().Span()
 	// Any relay may have members, so the watermark is that of them all. It is read first, so that the marks have all that it has passed.
 	question := VotesQuestion{Wants: []relayvote.Want{{Relay: relayvote.AllRelays}}, Until: reads.To + relayvote.GuardMs, Passive: !r.inquest.mayClose, Incident: true}
-	if r.onlySettled {
-		question.Wants[0].Seconds = scope.Reads()
-	}
 	votes, err := r.inquest.wholeVotes(ctx, &question)
+	// The totals add up every room on every relay, so they are read only once they are known to be of use.
+	if err == nil && r.onlySettled && votes.Evidence[0].Watermark >= question.Until {
+		question.Wants = []relayvote.Want{{Relay: relayvote.AllRelays, Seconds: scope.Reads()}}
+		votes, err = r.inquest.wholeVotes(ctx, &question)
+	}
 	if err != nil {
 		return nil, err
 	}
