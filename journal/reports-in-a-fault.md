@@ -60,5 +60,4 @@ Where everybody dates a fault otherwise than the panel, each estimate had everyb
 - In the fault, applying on three copies is a third of the nodes' CPU, and windows and sealing a quarter. The floors of 0.15 and 0.3 µs need fewer copies that apply, or edges that classify.
 - The wide mix took 7.2 µs a report at 80,000, with a flat profile: applying 26%, sealing 23%, and the monitor about 10%.
 - Registering those who reload was about 1% of the nodes' CPU in the storm, so it was left alone. A real connection's handshake at an edge is as dear as it was.
-- A stretch with too many names to judge is still given up. Halving its time would not help, as a jury's grid reads over a minute around any span. It would have to be split by senders.
 - A room of one lane is still judged on everybody.

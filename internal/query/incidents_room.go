@@ -60,33 +60,34 @@ func (q *inquest) restOnOthers(o *others, status verdict.Status) {
 	}
 }
 
-// sharedIn returns the shared episodes in and around a room's slice, and the room and the span on which they were judged.
-func (q *inquest) sharedIn(ctx context.Context, c incident.Case) ([]verdict.Shared, rules.Room, clock.Span, error) {
+// sharedIn returns the shared episodes in and around a room's slice, and the parts of the room and the span on which they were judged.
+func (q *inquest) sharedIn(ctx context.Context, c incident.Case) ([]verdict.Shared, []rules.Room, clock.Span, error) {
 	// The rules leave out an episode that only touches their span, as one does that starts at the slice's very end.
 	h, err := q.hearSlice(ctx, c.Room, c.Span().Widen(incident.LullMs+1000, incident.LullMs))
 	if err != nil {
 		return nil, nil, clock.Span{}, err
 	}
-	heard, used, err := q.hearJury(ctx, h)
-	if err := q.forgive(err); err != nil {
+	parts, err := q.hearWholeOrInParts(ctx, h)
+	if err != nil {
 		return nil, nil, clock.Span{}, err
 	}
 	if h.others.gap != nil {
 		return nil, nil, clock.Span{}, h.others.gap
 	}
 	q.restOn(h)
+	heard := parts.testimonies
 	for i := range heard {
 		if c == q.of && heard[i].Side == verdict.Sender {
 			q.noteHit(heard[i].Culprit, heard[i].Witnesses)
 		}
 	}
 	found := rules.FaultsIn(heard)
-	return found.Episodes(), roomOf(ctx, used), h.span, nil
+	return found.Episodes(), parts.rooms, h.span, nil
 }
 
 // roomParts returns those of the faults in a room's slice that are wanted.
 func (q *inquest) roomParts(ctx context.Context, c incident.Case, wanted func(incident.Incident) bool) (incident.Parts, error) {
-	episodes, room, span, err := q.sharedIn(ctx, c)
+	episodes, rooms, span, err := q.sharedIn(ctx, c)
 	if err != nil {
 		return nil, err
 	}
@@ -95,8 +96,15 @@ func (q *inquest) roomParts(ctx context.Context, c incident.Case, wanted func(in
 	if c == q.of && len(parts) == 0 {
 		return nil, nil // a sequel starts no incident
 	}
-	lost, err := rules.LostThrough(room, span, c.Span().From)
-	return append(parts, slices.DeleteFunc(incident.Sequels(c, lost, episodes), unwanted)...), q.forgive(err)
+	var lost []verdict.Shared
+	for _, room := range rooms {
+		there, err := rules.LostThrough(room, span, c.Span().From)
+		if err := q.forgive(err); err != nil {
+			return nil, err
+		}
+		lost = append(lost, there...)
+	}
+	return append(parts, slices.DeleteFunc(incident.Sequels(c, lost, episodes), unwanted)...), nil
 }
 
 func (q *inquest) noteHit(sender string, witnesses []verdict.Witness) {
@@ -126,20 +134,20 @@ func (q *inquest) shownByWitnesses(ctx context.Context, i *incident.Incident) (b
 		}
 		question.Sessions[w.Participant] = append(question.Sessions[w.Participant], w.Session)
 	}
-	witnesses, err := h.room.Ask(ctx, question)
+	witnesses, err := readableAccounts(ctx, h.room, question)
 	if err != nil {
 		return false, err
 	}
 	q.restOn(h)
-	if q.showing(witnesses.Accounts, harmSeconds) >= incident.LeastHit {
+	if q.showing(witnesses, harmSeconds) >= incident.LeastHit {
 		return true, nil
 	}
 	ends := question.Accounts.Ends.Widen(saidOffWithin, saidOffWithin).Intersect(h.reads())
-	own, err := h.room.Ask(ctx, &scan.Question{Accounts: &scan.AccountsQuestion{Participants: []string{i.Culprit}, Ends: ends}})
+	own, err := readableAccounts(ctx, h.room, &scan.Question{Accounts: &scan.AccountsQuestion{Participants: []string{i.Culprit}, Ends: ends}})
 	if err != nil {
 		return false, err
 	}
-	return q.showing(own.Accounts, strainSeconds) > 0 || q.showing(witnesses.Accounts, vanishedSeconds(i.Culprit, own.Accounts)) >= incident.LeastHit, nil
+	return q.showing(own, strainSeconds) > 0 || q.showing(witnesses, vanishedSeconds(i.Culprit, own)) >= incident.LeastHit, nil
 }
 
 // showing counts the sessions that have a sign for which the case's slice is noted.

@@ -55,12 +55,12 @@ func (q *inquest) shutOut(ctx context.Context, room, relay string, span clock.Sp
 		}
 	}
 	slices.Sort(jurors)
-	answer, err := h.room.Ask(ctx, &scan.Question{Accounts: &scan.AccountsQuestion{Participants: slices.Compact(jurors), Ends: span}})
+	accounts, err := readableAccounts(ctx, h.room, &scan.Question{Accounts: &scan.AccountsQuestion{Participants: slices.Compact(jurors), Ends: span}})
 	if err != nil {
 		return false, err
 	}
 	anybody := func(says func(*report.Report) bool) bool {
-		return slices.ContainsFunc(answer.Accounts, func(a scan.Packed) bool {
+		return slices.ContainsFunc(accounts, func(a scan.Packed) bool {
 			return slices.ContainsFunc(a.Rows, func(r account.Row) bool { return r.Layout.Shape.Relay == relay && says(&r.Layout.Shape) })
 		})
 	}

@@ -53,31 +53,46 @@ func (t thinned) askOfSentTracks(ctx context.Context, q *scan.Question, crowded 
 
 // sentDuring returns, in order, those who report sending in a grid's time, and the ids of their tracks.
 func (t thinned) sentDuring(ctx context.Context, grid *window.Grid) (senders, tracks []string, _ error) {
-	probe := window.Probe{Ruler: window.NewRuler(grid.Span, 0, 0, grid.Span), Until: grid.Reads().To}
-	probe.Core = probe.Ruler.Ticks(grid.Span)
-	a, err := t.Room.Ask(ctx, &scan.Question{Windows: &window.Query{Probes: []window.Probe{probe}}})
-	if err != nil || a.Windows == nil {
+	senders, err := sendersDuring(ctx, t.Room, grid)
+	if len(senders) == 0 || len(senders) > mostNarrowedSenders {
 		return nil, nil, err
 	}
-	sent := map[string]map[string]bool{}
+	return tracksOfSenders(ctx, t.Room, senders, grid)
+}
+
+// sendersDuring returns, in order, those who report sending in a grid's time.
+func sendersDuring(ctx context.Context, room Room, grid *window.Grid) (senders []string, _ error) {
+	probe := window.Probe{Ruler: window.NewRuler(grid.Span, 0, 0, grid.Span), Until: grid.Reads().To}
+	probe.Core = probe.Ruler.Ticks(grid.Span)
+	a, err := room.Ask(ctx, &scan.Question{Windows: &window.Query{Probes: []window.Probe{probe}}})
+	if err != nil || a.Windows == nil {
+		return nil, err
+	}
 	for _, source := range a.Windows.Probes[0].Sources {
-		sent[source.Participant] = map[string]bool{}
+		senders = append(senders, source.Participant)
 	}
-	if len(sent) == 0 || len(sent) > mostNarrowedSenders {
-		return nil, nil, nil
-	}
-	a, err = t.Room.Ask(ctx, &scan.Question{Projected: true, Accounts: &scan.AccountsQuestion{Participants: slices.Sorted(maps.Keys(sent)), Ends: grid.Reads()}})
+	slices.Sort(senders)
+	return slices.Compact(senders), nil
+}
+
+// tracksOfSenders returns those of some people to whom a grid can be narrowed, and the ids of their tracks in order.
+func tracksOfSenders(ctx context.Context, room Room, people []string, grid *window.Grid) (senders, tracks []string, _ error) {
+	accounts, err := readableAccounts(ctx, room, &scan.Question{Projected: true, Accounts: &scan.AccountsQuestion{Participants: people, Ends: grid.Reads()}})
 	if err != nil {
 		return nil, nil, err
 	}
-	for _, account := range a.Accounts {
+	sent := map[string]map[string]bool{}
+	for _, person := range people {
+		sent[person] = map[string]bool{}
+	}
+	for _, account := range accounts {
 		for _, row := range account.Rows {
 			for _, track := range row.Layout.Shape.Sent {
 				sent[account.Session.Participant][track.Track] = true
 			}
 		}
 	}
-	for _, sender := range slices.Sorted(maps.Keys(sent)) {
+	for _, sender := range people {
 		if own := sent[sender]; len(own) > 0 && len(own) <= mostNarrowedTracks {
 			senders, tracks = append(senders, sender), slices.AppendSeq(tracks, maps.Keys(own))
 		}

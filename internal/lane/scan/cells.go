@@ -79,7 +79,7 @@ func withoutLinesOf(flooding []uint32, grid *window.Grid, sets []*summary.Set, c
 			return answer, nil
 		}
 	}
-	only := grid.LinesWithout(sets, flooding, mostGridLines)
+	only := grid.LinesWithout(sets, flooding, MostGridLines)
 	if only == nil {
 		return window.GridAnswer{}, ErrManyNames
 	}
@@ -87,7 +87,7 @@ func withoutLinesOf(flooding []uint32, grid *window.Grid, sets []*summary.Set, c
 }
 
 func within(grid *window.Grid, counts []*summary.Counts, only summary.Lines) (window.GridAnswer, error) {
-	answer, fits := grid.AskWithin(counts, only, mostGridLines)
+	answer, fits := grid.AskWithin(counts, only, MostGridLines)
 	if !fits {
 		return answer, ErrManyNames
 	}

@@ -18,9 +18,9 @@ func givenUp(lane Lane) func() error {
 	return func() error { return nil }
 }
 
-// mostGridLines bounds the streams, and the troubled streams on relays, in one lane's answer to a grid. Each takes about
+// MostGridLines bounds the streams, and the troubled streams on relays, in one lane's answer to a grid. Each takes about
 // 2 KB on its way to the asker. It is a meeting of 500 on 150 relays, or a full lane whose viewers all have ids of their own.
-const mostGridLines = 150_000
+const MostGridLines = 150_000
 
 // ErrManyNames refuses a question that would not fit in memory.
 var ErrManyNames = apierr.New(apierr.TooLarge, "this room's reports name far more tracks or relays than a room has; "+

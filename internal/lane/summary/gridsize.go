@@ -19,6 +19,14 @@ func (a *GridAnswer) Bytes(g *Grid) int64 {
 // It counts of each series only its longest column, and so may miss an answer whose lanes were there at different times.
 func (a *GridAnswer) Exceeds(g *Grid, cells int64) bool { return a.count(g, cells) > cells }
 
+// HasMoreSeries reports whether the answer has more than so many streams on relays, however its lanes were cut.
+func (a *GridAnswer) HasMoreSeries(most int) bool {
+	a = &GridAnswer{columns: a.byLabel()}
+	// Labels that overlap count twice in this, which is far cheaper than to spread them.
+	atMost := a.cells(func([][]byte) int64 { return 0 }) / seriesCells
+	return atMost > int64(most) && len(a.lines()) > most
+}
+
 // count may count too many cells, if those are no more than few.
 func (a *GridAnswer) count(g *Grid, few int64) int64 {
 	s := g.scale()
