@@ -23,6 +23,9 @@ import (
 // its reports show beyond what has been counted. That needs no record of which reports were, and any leader can go on with it.
 // Each release with other rules may find other incidents. So a second pass, over every lane from before the cluster version
 // that brought those rules, has them judged again. It starts afresh whenever they change.
+//
+// That pass also adds the votes which only the new rules give, such as those of people who never reached their relay. Verdicts do not
+// wait for it, as it can take days. So these are late votes like any other, and a verdict that they change is revised.
 
 const (
 	// Verdicts wait for the recount if they read a time up to recountAheadMs after counting began.
@@ -177,10 +180,17 @@ func (s *Shard) readForRecount(ctx context.Context, id uint64, name command.Lane
 	if err != nil {
 		return nil, err
 	}
-	if pass == votes.CountingVotes {
-		return s.uncountedVotes(book.ReadEveryRelay(seconds, id), counted)
+	commands := make([]command.Recount, 1)
+	if pass == votes.CountingVotes || book.CountsSessions() {
+		commands, err = s.uncountedVotes(book.ReadEveryRelay(seconds, id), counted)
 	}
-	var found command.Recount
+	if pass == votes.CountingVotes || err != nil {
+		return commands, err
+	}
+	for i := range commands {
+		commands[i].Unawaited = len(commands[i].Votes) > 0
+	}
+	found := &commands[len(commands)-1]
 	kept := clock.Span{From: s.LogTime().Expired, To: s.LogTime().Now + recountAheadMs}
 	for _, t := range book.Troubles() {
 		if kept.Overlaps(incident.Case{Slice: t.Key.Slice}.Span()) {
@@ -192,12 +202,15 @@ func (s *Shard) readForRecount(ctx context.Context, id uint64, name command.Lane
 		return nil, err
 	}
 	found.Troubles = append(found.Troubles, stored...)
-	return []command.Recount{found}, nil
+	return commands, nil
 }
 
 // countAfresh returns a book of a lane's reports alone.
 func (s *Shard) countAfresh(ctx context.Context, c *contents, partOfRoom bool) (*votes.Book, error) {
 	book := votes.NewBook()
+	if s.ClusterVersion() >= sessionsVoteFrom {
+		book.CountSessions()
+	}
 	voter := book.Voter(c.lane, partOfRoom)
 	var layout *report.Layout
 	var cursor votes.Cursor
@@ -263,7 +276,11 @@ func (s *Shard) advanceRecount(c *command.Recount) {
 	if c.Next.Pass == votes.NotingTroubles && c.Lane == 0 {
 		s.votes.Erased() // which has every relay's incidents judged again
 	}
-	s.votes.AddEarlier(c.Lane, c.Votes, awaitedSeconds(s.votes.Began()), c.Next)
+	awaited := awaitedSeconds(s.votes.Began())
+	if c.Unawaited {
+		awaited = 0
+	}
+	s.votes.AddEarlier(c.Lane, c.Votes, awaited, c.Next)
 	for _, changed := range s.votes.TakeUnsettled() {
 		s.owe(s.ownerOfRelay(changed.Relay), changed.Stripes)
 	}

@@ -18,6 +18,8 @@ type Airtime struct {
 	// Unmade is when its device made little or nothing, and Stranded when its sender had no connection. Its viewers' windows may not show either.
 	Unmade   []clock.Span `cbor:",omitempty"`
 	Stranded []clock.Span `cbor:",omitempty"`
+	// On is when they reported it as on. Only a process of release 4.0.0 says that.
+	On []clock.Span `cbor:",omitempty"`
 }
 
 // Airtimes returns the Airtime of any stream during a span, by its sender's accounts.
@@ -75,7 +77,7 @@ func (p pauses) bookedBy(grid *window.Grid, audience []*window.Series) bool {
 // Then returns the Airtime of two spans together.
 func (a Airtime) Then(b Airtime) Airtime {
 	both := func(a, b []clock.Span) []clock.Span { return unite(slices.Concat(a, b)) }
-	return Airtime{both(a.Off, b.Off), both(a.Unmade, b.Unmade), both(a.Stranded, b.Stranded)}
+	return Airtime{Off: both(a.Off, b.Off), Unmade: both(a.Unmade, b.Unmade), Stranded: both(a.Stranded, b.Stranded)}
 }
 
 // AppendOn appends the parts of a span in which the stream had something to lose.

@@ -121,7 +121,8 @@ func (t *Toll) tag(key string) *TagToll {
 	return t.ByTag[key]
 }
 
-func (t *Toll) addTags(tags report.Tags, totals Totals) {
+// AddTags counts some sessions under each of their tags.
+func (t *Toll) AddTags(tags report.Tags, totals Totals) {
 	for key, value := range tags.All() {
 		if value != "" {
 			t.tag(key).add(value, totals)

@@ -120,7 +120,7 @@ func (t *tollTaker) settle(senders Senders, late func() error) (*Toll, error) {
 		}
 	}
 	for tags, totals := range byTags {
-		t.toll.addTags(tags, totals)
+		t.toll.AddTags(tags, totals)
 	}
 	return t.toll, nil
 }

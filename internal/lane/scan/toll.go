@@ -2,23 +2,21 @@ package scan
 
 import (
 	"example.com/freezeframe/internal/diagnosis/timeline"
+	"example.com/freezeframe/internal/diagnosis/timeline/release4"
 	"example.com/freezeframe/internal/lane/account"
-	"example.com/freezeframe/internal/lib/apierr"
 )
-
-// errNoSenders answers a process of release 4.0.0, which sends no senders' reports with a toll. Without them, a loss that only the sender
-// shows would be counted as none. That process goes on to another copy, which may still be of its own release.
-var errNoSenders = apierr.New(apierr.Unavailable, "this process has not been upgraded yet, so ask one that has for summaries and lists of the affected")
 
 func (a *Answer) toll(q *Question, lane Lane) error {
 	if q.Toll == nil {
 		return nil
 	}
-	if len(q.Toll.Senders) == 0 && !q.Toll.Unlisted {
-		return errNoSenders
-	}
 	sets, err := lane.Windows(q.Toll.Need())
 	if err != nil {
+		return err
+	}
+	if len(q.Toll.Senders) == 0 { // which only release 4.0.0 leaves out
+		settle, err := release4.Read(q.Toll, lane.Roster(), sets, lane.Reports)
+		a.settle = func() (*timeline.Toll, error) { return settle(), nil }
 		return err
 	}
 	settle, err := q.Toll.Read(lane, sets)

@@ -91,6 +91,9 @@ func (b *Book) AddEarlier(lane uint64, byRelay map[string]relayvote.Tallies, awa
 	b.recount = next
 }
 
+// CountsSessions reports whether CountSessions has been called.
+func (b *Book) CountsSessions() bool { return b.bySession }
+
 // Flushed reports whether readers see every report that has been counted.
 func (b *Book) Flushed() bool { return !b.unflushed.Load() }
 

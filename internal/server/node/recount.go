@@ -48,7 +48,7 @@ func (n *Node) recountLane(ctx context.Context, host *membership.Host, id uint32
 		return false, nil
 	}
 	commands, err := replica.NextRecounts(ctx)
-	if err == nil && len(commands) > 0 && commands[0].NotesTroubles() {
+	if err == nil && len(commands) > 0 && commands[len(commands)-1].NotesTroubles() {
 		err = n.narrowLane(ctx, replica, id, commands[0].Lane) // first, as no later leader comes back to the lane
 	}
 	for i := 0; i < len(commands) && err == nil; i++ {

@@ -15,6 +15,8 @@ type Recount struct {
 	// Votes has a lane's by relay.
 	Lane  uint64                       `cbor:",omitempty"`
 	Votes map[string]relayvote.Tallies `cbor:",omitempty"`
+	// Unawaited says that verdicts may have been final without those votes, whatever their time. It needs cluster version 7.
+	Unawaited bool `cbor:",omitempty"`
 	// Troubles has slices that may hold an incident.
 	Troubles []votes.TroubleKey `cbor:",omitempty"`
 	// Deferred says that the lane could not be read, and Resumed that one which was deferred is done.
