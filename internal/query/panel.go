@@ -48,7 +48,7 @@ type panelUse int
 const (
 	noPanel panelUse = iota
 	panelCompared
-	// panelPutOff says that everybody was compared in its place, as some nodes run a release that has none.
+	// panelPutOff says that everybody was compared in its place, as some lanes run a release that has none.
 	// The digest will be another once they do not, so the verdict cannot be final.
 	panelPutOff
 )

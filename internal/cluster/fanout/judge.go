@@ -46,6 +46,10 @@ func (r *Router) judge(ctx context.Context, request judgeRequest) (j query.Judge
 	defer cancel()
 	addr := r.copyToTry(id, r.readQuorum(ctx, []uint32{id}).order()[id], 0)
 	request.Now = r.now().UnixMilli()
+	return r.judgeAt(ctx, addr, &request)
+}
+
+func (r *Router) judgeAt(ctx context.Context, addr string, request *judgeRequest) (j query.Judgement, _ error) {
 	judged, err := rpc.Ask[query.Judgement](ctx, r.peers, addr, judgeMethod, r.address(request))
 	if err != nil {
 		return j, err
@@ -57,6 +61,9 @@ func (r *Router) judge(ctx context.Context, request judgeRequest) (j query.Judge
 func (r *Router) ServeJudgements(on *rpc.Server, gate Gate) {
 	memory, juries := query.NewMemory(query.DefaultMemory), new(query.Juries)
 	on.Handle(judgeMethod, answering(gate, func(ctx context.Context, request *judgeRequest) (query.Judgement, error) {
+		if old := r.releases().oldNodeFor(request.Case.Room + request.Case.Relay); old != "" {
+			return r.judgeAt(ctx, old, request)
+		}
 		ctx, repay := memory.Lend(ctx)
 		defer repay()
 		// The monitor gives up a case that keeps running out of time, and has few turns for all cases.

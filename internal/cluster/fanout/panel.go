@@ -3,15 +3,15 @@ package fanout
 import (
 	"cmp"
 
-	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/lane/panel"
 	"example.com/freezeframe/internal/query"
 )
 
 var _ query.Panels = (*Router)(nil)
 
-// PanelFrom is ready once every node runs this release. An earlier one would answer a question on the panel for everybody.
+// PanelFrom is ready unless some shard has only copies of release 4.0.0, which know no panel.
 func (r *Router) PanelFrom() (audience int, ready bool) {
-	m, _ := r.cluster.Map()
-	return cmp.Or(r.SmallPanelFrom, panel.From), m != nil && m.ClusterVersion() >= placement.VersionOfRelease5
+	return r.panelFrom(), !r.releases().anyLacksUpgraded()
 }
+
+func (r *Router) panelFrom() int { return cmp.Or(r.SmallPanelFrom, panel.From) }

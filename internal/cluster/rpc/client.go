@@ -200,6 +200,8 @@ type link struct {
 
 	sent, heard atomic.Bool   // since the watchdog last looked
 	used        chan struct{} // wakes the watchdog
+	// version is the latest cluster version that both ends know, once it is connected.
+	version atomic.Int32
 
 	distances *distances
 	// local says that it leads to this process itself, as one for one-way messages can.
@@ -217,6 +219,7 @@ func (l *link) run(client *Client) error {
 		return err
 	}
 	context.AfterFunc(l.ctx, c.close)
+	l.version.Store(int32(knownVersion(c.tls.ConnectionState())))
 	c.socket.onRead = func() { l.heard.Store(true) }
 	l.echo()
 	go func() { l.fail(l.out.drain(l.ctx, c)) }()

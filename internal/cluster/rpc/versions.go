@@ -81,6 +81,20 @@ func (c *Client) KnownVersion(ctx context.Context, addr string) (int, error) {
 	return knownVersion(made.tls.ConnectionState()), nil
 }
 
+// ConnectedVersion is KnownVersion without a wait. It is 0 unless this process is connected to that one just now.
+func (c *Client) ConnectedVersion(addr string) int {
+	if c.isLocal(addr) {
+		return len(protocols)
+	}
+	via := c.wayTo(addr).via
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if l := c.links[linkKey{addr, via, Small}]; l != nil && l.ctx.Err() == nil {
+		return int(l.version.Load())
+	}
+	return 0
+}
+
 // refuse tells a caller why it is not served.
 func (in *inbound) refuse(f frame) {
 	if f.kind == kindCall || f.kind == kindPatient {

@@ -63,7 +63,7 @@ type Toll struct {
 	// WatchedMs and LostMs are by step, and Hit counts the sessions that lost time in each.
 	WatchedMs, LostMs []int64
 	Hit               []int
-	// Estimated says that some sessions shared a reading.
+	// Estimated says that some sessions shared a reading, or that a lane of release 4.0.0 may have counted in its own way.
 	Estimated bool
 	// ByFault has only the sessions affected and their lost time: for each fault, and then for all other trouble, a private fault's too.
 	ByFault []Totals

@@ -13,6 +13,7 @@ import (
 // Judges are the nodes that hear some tickets in this gateway's place. See fanout.Router.Forward.
 type Judges interface {
 	JudgeFor(room string) string
+	OldJudgeFor(room string) string
 	Forward(ctx context.Context, judge string, ticket []byte, here fanout.Hearing) ([]byte, error)
 }
 
@@ -57,10 +58,18 @@ func (s *Server) ruleAnywhere(ctx context.Context, t *ticket, about func(*verdic
 	if judge == "" {
 		return s.rule(ctx, t, about, use)
 	}
+	return s.forward(ctx, judge, t, s.rule, about, use)
+}
+
+// ruler hears a ticket. The ruling is valid only while it is used.
+type ruler func(ctx context.Context, t *ticket, about func(*verdict.Reading), use func(*ruling) error) error
+
+// forward has a judge hear a ticket or, if that fails, another ruler.
+func (s *Server) forward(ctx context.Context, judge string, t *ticket, orElse ruler, about func(*verdict.Reading), use func(*ruling) error) error {
 	return s.gates.tickets.wait(t.Room, func() error {
 		ctx, cancel := context.WithTimeout(ctx, s.patience(t))
 		defer cancel()
-		encoded, err := s.Judges.Forward(ctx, judge, cborenc.Marshal(t), func(ctx context.Context) ([]byte, error) { return s.encodedRuling(ctx, t) })
+		encoded, err := s.Judges.Forward(ctx, judge, cborenc.Marshal(t), func(ctx context.Context) ([]byte, error) { return encodedRuling(ctx, t, orElse) })
 		if err != nil {
 			return err
 		}
@@ -87,19 +96,43 @@ func (s *Server) HearForwarded(ctx context.Context, encoded []byte) (_ []byte, e
 	}
 	ctx, repay := s.memory.Lend(ctx)
 	defer repay()
-	return s.encodedRuling(ctx, &t)
+	return encodedRuling(ctx, &t, s.rule)
 }
 
-func (s *Server) encodedRuling(ctx context.Context, t *ticket) (encoded []byte, err error) {
-	err = s.rule(ctx, t, func(*verdict.Reading) {}, func(r *ruling) error {
+func encodedRuling(ctx context.Context, t *ticket, rule ruler) (encoded []byte, err error) {
+	err = rule(ctx, t, func(*verdict.Reading) {}, func(r *ruling) error {
 		encoded = cborenc.Marshal(r)
 		return nil
 	})
 	return encoded, err
 }
 
-// rule hears a ticket in this process. The ruling is valid only while it is used.
+// rule hears a ticket in this process, unless it may need a panel that only part of the cluster has yet. A node of release 4.0.0 then
+// gives that release's verdict, which can be final.
 func (s *Server) rule(ctx context.Context, t *ticket, about func(*verdict.Reading), use func(*ruling) error) error {
+	if s.Judges == nil || t.Options.AllWitnesses {
+		return s.ruleHere(ctx, t, about, use)
+	}
+	old := s.Judges.OldJudgeFor(t.Room)
+	if old == "" {
+		err := s.ruleHere(ctx, t, about, func(r *ruling) error {
+			// Only a hearing may have shown which room it is, and how large.
+			if r.Status == verdict.Provisional && r.Reading != nil {
+				old = s.Judges.OldJudgeFor(r.Reading.Room)
+			}
+			if old != "" {
+				return nil
+			}
+			return use(r)
+		})
+		if old == "" {
+			return err
+		}
+	}
+	return s.forward(ctx, old, t, s.ruleHere, about, use)
+}
+
+func (s *Server) ruleHere(ctx context.Context, t *ticket, about func(*verdict.Reading), use func(*ruling) error) error {
 	return s.judge(fanout.WithSources(ctx), t, about, func(_ context.Context, a answer) error {
 		return withJSON(a, func(encoded []byte) error { return use(&ruling{encoded, a.Reading, a.Side, a.Status}) })
 	})
