@@ -1,0 +1,100 @@
+package shard_test
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+
+	"example.com/freezeframe/internal/cluster/placement"
+	"example.com/freezeframe/internal/cluster/shard"
+	"example.com/freezeframe/internal/cluster/shard/incidentstore"
+	"example.com/freezeframe/internal/diagnosis/relayvote"
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/knownbug"
+	"example.com/freezeframe/internal/query"
+	"example.com/freezeframe/internal/query/offline"
+	"example.com/freezeframe/report"
+)
+
+// savedByRelease4 returns a cluster that has just been upgraded, one of its rooms from before, and a recording of them all.
+func savedByRelease4(t *testing.T, edit func(*report.Report)) (*rig, *pastRoom, *offline.Rooms) {
+	r := newRigAt(placement.LeastClusterVersion, 1, 8, start, 20_000, 1<<32)
+	t.Cleanup(r.close)
+	recorded := offline.New(offline.Options{})
+	var last *pastRoom
+	for i := range 12 {
+		last = r.enter(fmt.Sprint("room-", i), start-600_000, false, false, false)
+		r.deliver(last, 0, pastSeconds, edit)
+		r.exportTo(t, recorded, last.id)
+	}
+	return r.raiseTo(placement.VersionOfRelease5), last, recorded
+}
+
+func neverConnects(one *report.Report) {
+	one.Sent, one.Received, one.RTT, one.Connection = nil, nil, 0, report.Failed
+}
+
+func diagnosed(t *testing.T, recorded *offline.Rooms, m *pastRoom) *verdict.Verdict {
+	v := must(recorded.Service().Verdict(t.Context(), m.id, "u-1", clock.Span{From: m.opened + 30_000, To: m.opened + 60_000}, query.Options{}))
+	if v.Rule != "relay-unreachable" {
+		t.Fatalf("the set-up gives %q", v.Sentence)
+	}
+	return v
+}
+
+func TestARelayThatNobodyReachedBeforeTheUpgradeIsNamedAfterIt(t *testing.T) {
+	r, m, recorded := savedByRelease4(t, neverConnects)
+	s, want := r.shards[0], diagnosed(t, recorded, m)
+	r.verdictOn(t, m) // so that the relay's watermark passes
+	s.recount(t, 5)
+	r.checkpointNow()
+	r.restart(s)
+	s.recount(t, math.MaxInt)
+	if got := r.verdictOn(t, m); got.Digest != want.Digest || got.Status != verdict.Revised {
+		t.Errorf("the shard says %q, and diagnose %q", got.Sentence, want.Sentence)
+	}
+	suspects := must(s.Pulse(&shard.PulseQuestion{Work: true})).Suspects
+	if !slices.ContainsFunc(suspects, func(c incidentstore.Suspect) bool { return c.Case.Relay == want.Culprit }) {
+		t.Error("nothing has the relay's incident judged")
+	}
+}
+
+func TestTheUpgradeAddsNoVoteToRoomsThatHaveTheirs(t *testing.T) {
+	r, m, _ := savedByRelease4(t, nil)
+	want := []relayvote.Want{{Relay: "fra-3", Seconds: relayvote.SecondsOver(clock.Span{From: m.opened, To: start})}}
+	votes := func() int {
+		return reportsIn(must(r.shards[0].Votes(&shard.VotesQuestion{Wants: want, FoundingShards: 1})).Evidence[0].Tallies)
+	}
+	before := votes()
+	r.shards[0].recount(t, math.MaxInt)
+	if after := votes(); before == 0 || after != before {
+		t.Errorf("%d votes have become %d", before, after)
+	}
+}
+
+func TestNoFinalLacksTheVotesThatTheUpgradeHasYetToAdd(t *testing.T) {
+	if knownbug.Expect(t, "is final, and diagnose says") {
+		return
+	}
+	r, m, recorded := savedByRelease4(t, neverConnects)
+	if got, want := r.verdictOn(t, m), diagnosed(t, recorded, m); got.Status == verdict.Final && got.Digest != want.Digest {
+		t.Errorf("%q is final, and diagnose says %q", got.Sentence, want.Sentence)
+	}
+}
+
+func TestTheUpgradeLeavesOneVoteASecondToASessionThatReportedMoreOften(t *testing.T) {
+	if knownbug.Expect(t, "votes, and diagnose") {
+		return
+	}
+	r, m, recorded := savedByRelease4(t, func(one *report.Report) {
+		one.Dur, one.T = report.N(500), one.T-500*one.Seq
+	})
+	r.shards[0].recount(t, math.MaxInt)
+	wants := []relayvote.Want{{Relay: "fra-3", Seconds: relayvote.SecondsOver(clock.Span{From: m.opened, To: start})}}
+	got := reportsIn(must(r.shards[0].Votes(&shard.VotesQuestion{Wants: wants, FoundingShards: 1})).Evidence[0].Tallies)
+	if want := reportsIn(must(recorded.Votes(t.Context(), &query.VotesQuestion{Wants: wants})).Evidence[0].Tallies); got != want {
+		t.Errorf("the shard has %d votes, and diagnose %d", got, want)
+	}
+}
