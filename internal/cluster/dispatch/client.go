@@ -114,6 +114,9 @@ func (c *Client) Close() error {
 	return nil
 }
 
+// Closed reports whether Close has been called. Every proposal then fails at once.
+func (c *Client) Closed() bool { return c.ctx.Err() != nil }
+
 // Shards returns the number of shards that run, which grows with the cluster, or 0 before the map is known.
 func (c *Client) Shards() int {
 	if m, _ := c.Map(); m != nil {

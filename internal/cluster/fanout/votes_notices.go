@@ -36,6 +36,15 @@ func (r *Router) Announce(ctx context.Context, replica *shard.Shard, owners noti
 	})
 }
 
+// announceForPeer answers AwaitOwners. A node that is stopping can tell nobody, which says nothing of the owners, so the caller must try another copy.
+func (r *Router) announceForPeer(ctx context.Context, replica *shard.Shard, owners notice.Owners) (notice.Owners, error) {
+	untold := r.Announce(ctx, replica, owners)
+	if untold != 0 && r.cluster.Closed() {
+		return 0, apierr.New(apierr.Unavailable, "this node is stopping")
+	}
+	return untold, nil
+}
+
 // EndDebts puts in a shard's log which owners have been told.
 func (r *Router) EndDebts(ctx context.Context, id uint32, c *command.Announced) error {
 	ctx, cancel := context.WithTimeout(ctx, announceWait)

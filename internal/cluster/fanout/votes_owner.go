@@ -185,7 +185,7 @@ func (r *Router) ServeOwners(on *rpc.Server, gate Gate, replicas Replicas) *owne
 		if err != nil {
 			return 0, err
 		}
-		return r.Announce(ctx, replica, request.Question), nil
+		return r.announceForPeer(ctx, replica, request.Question)
 	}))
 	return keeper
 }

@@ -11,6 +11,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/freezeframe/test/faults/record"
@@ -103,6 +104,10 @@ type checker struct {
 	*history
 	*Result
 	Options
+	// release4 builds the oracle for that release's gaps when it is first needed, and returns its path.
+	release4 func() (string, error)
+	// oracleErr is why that oracle has failed.
+	oracleErr error
 }
 
 // File checks the record at a path.
@@ -121,7 +126,8 @@ func Events(events []*record.Event, options Options) (*Result, error) {
 		return nil, err
 	}
 	h.panelFrom = options.PanelFrom
-	c := &checker{h, &Result{map[Promise]int{}, map[Promise][]string{}, map[string]int{}, map[string]*Latencies{}}, options}
+	c := &checker{history: h, Result: &Result{map[Promise]int{}, map[Promise][]string{}, map[string]int{}, map[string]*Latencies{}}, Options: options}
+	c.release4 = sync.OnceValues(func() (string, error) { return buildRelease4Oracle(c.Dir) })
 	c.calls()
 	c.everyKindIsAnswered()
 	c.availability()
@@ -143,7 +149,8 @@ func Events(events []*record.Event, options Options) (*Result, error) {
 		c.relayWatermarks(r)
 		err = errors.Join(err, c.evidence(r))
 	}
-	return c.Result, errors.Join(err, c.libraryTickets(), c.digests(), c.incidents(), c.replays())
+	err = errors.Join(err, c.libraryTickets(), c.digests(), c.incidents(), c.replays())
+	return c.Result, errors.Join(err, c.oracleErr)
 }
 
 // hold notes one test of a promise, at the call e.

@@ -73,18 +73,11 @@ func (c *checker) incidents() error {
 		return nil
 	}
 	list := c.events[at]
-	out, err := exec.Command(c.Binary, "diagnose", filepath.Join(c.Dir, allFile), "--incidents").Output()
+	offline, err := diagnoseIncidents(c.Binary, filepath.Join(c.Dir, allFile))
 	if err != nil {
-		return fmt.Errorf("diagnose --incidents: %w", err)
+		return err
 	}
-	offline, listed := map[string]record.Incident{}, map[string]bool{}
-	for line := range bytes.Lines(out) {
-		var i record.Incident
-		if err := json.Unmarshal(line, &i); err != nil {
-			return fmt.Errorf("diagnose --incidents: %w", err)
-		}
-		offline[i.ID] = i
-	}
+	listed := map[string]bool{}
 	for _, got := range list.Incidents {
 		c.hold(Incidents, !listed[got.ID], list, "%+v is listed twice", got)
 		listed[got.ID] = true
@@ -103,16 +96,41 @@ func (c *checker) incidents() error {
 			c.hold(Incidents, listed[want.ID], list, "diagnose gives %+v, and the cluster has no such incident", want)
 		}
 	}
-	c.named(list)
+	var underOldRules map[string]record.Incident
+	if c.OldBinary != "" && c.ownIncidentsFrom != 0 {
+		underOldRules, err = diagnoseIncidents(c.OldBinary, filepath.Join(c.Dir, auditedFile))
+		if err != nil {
+			return err
+		}
+	}
+	c.named(list, underOldRules)
 	if list.All {
 		c.hooks(list)
 	}
 	return nil
 }
 
+// diagnoseIncidents returns those that a binary finds in a recording, by id.
+func diagnoseIncidents(binary, recordingPath string) (map[string]record.Incident, error) {
+	out, err := exec.Command(binary, "diagnose", recordingPath, "--incidents").Output()
+	if err != nil {
+		return nil, fmt.Errorf("diagnose --incidents: %w", err)
+	}
+	found := map[string]record.Incident{}
+	for line := range bytes.Lines(out) {
+		var i record.Incident
+		if err := json.Unmarshal(line, &i); err != nil {
+			return nil, fmt.Errorf("diagnose --incidents: %w", err)
+		}
+		found[i.ID] = i
+	}
+	return found, nil
+}
+
 // named checks that the incident that a verdict names blames the same culprit at the same time, and that a final one is named.
 // An id that is not in the closing list may have been withdrawn.
-func (c *checker) named(list *record.Event) {
+// Until an upgrade has had an incident judged again, it may be as the earlier release's diagnose gives it.
+func (c *checker) named(list *record.Event, underOldRules map[string]record.Incident) {
 	// An incident lasts until its culprit has been well for so long, in ms.
 	const lull = 5000
 	listed := map[string]record.Incident{}
@@ -126,7 +144,9 @@ func (c *checker) named(list *record.Event) {
 				return i.Side == v.Side && i.Culprit == v.Culprit && (i.Room == "" || i.Room == r.id) && i.Start-slack < v.End && (i.End == 0 || v.Start < i.End+slack)
 			}
 			if i, found := listed[v.Incident]; found {
-				c.hold(Incidents, same(i, lull), e, "%+v blames %s %q in %d..%d, and names %+v", e.Question, v.Side, v.Culprit, v.Start, v.End, i)
+				old, had := underOldRules[i.ID]
+				stoodSo := had && e.Start < c.upgraded+record.RejudgedWithin.Milliseconds() && same(old, lull)
+				c.hold(Incidents, same(i, lull) || stoodSo, e, "%+v blames %s %q in %d..%d, and names %+v", e.Question, v.Side, v.Culprit, v.Start, v.End, i)
 				c.Counts["verdicts that name an incident"]++
 			}
 			if len(e.Incidents) > 0 && (c.Timed || !e.Hurried) && same(e.Incidents[0], 0) {

@@ -1,0 +1,69 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"testing"
+
+	"github.com/go-json-experiment/json"
+
+	"example.com/freezeframe/internal/cluster/fanout"
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lib/cborenc"
+	"example.com/freezeframe/internal/server/auth"
+)
+
+// midUpgrade has a node of release 4.0.0 for every room, once it has been asked so many times.
+type midUpgrade struct {
+	unaware int
+	down    bool
+	// ruling is that node's answer to any ticket.
+	ruling ruling
+}
+
+func (*midUpgrade) JudgeFor(string) string { return "" }
+
+func (u *midUpgrade) OldJudgeFor(string) string {
+	if u.unaware--; u.unaware >= 0 {
+		return ""
+	}
+	return "old"
+}
+
+func (u *midUpgrade) Forward(ctx context.Context, _ string, _ []byte, here fanout.Hearing) ([]byte, error) {
+	if u.down {
+		return here(ctx)
+	}
+	return cborenc.Marshal(u.ruling), nil
+}
+
+func TestANodeOfRelease4HearsATicketWhosePanelIsNotReady(t *testing.T) {
+	b := newRig(t)
+	b.fillRoom()
+	b.cluster.onAnswer = func(_ *scan.Question, a *scan.Answer) error {
+		a.Watermark = opened // so the verdict is provisional, like one whose panel is put off
+		return nil
+	}
+	own := b.want(http.StatusOK, ticketLine, b.as(auth.Agent), "").json
+	theirs := b.want(http.StatusOK, ticketLine, b.as(auth.Agent), "").json
+	theirs["rules_version"] = 6.0
+	encoded, err := json.Marshal(theirs)
+	if err != nil || own["status"] != "provisional" {
+		t.Fatal(err, own)
+	}
+	for name, c := range map[string]struct {
+		judges midUpgrade
+		want   map[string]any
+	}{
+		"a room that is known to be large": {midUpgrade{}, theirs},
+		"one that the hearing finds so":    {midUpgrade{unaware: 1}, theirs},
+		"a small one":                      {midUpgrade{unaware: 2}, own},
+		"a node that has just stopped":     {midUpgrade{down: true}, own},
+	} {
+		c.judges.ruling, b.Judges = ruling{JSON: encoded, Reading: &verdict.Reading{Room: "7731"}}, &c.judges
+		if got := b.want(http.StatusOK, ticketLine, b.as(auth.Agent), "").json; got["rules_version"] != c.want["rules_version"] {
+			t.Errorf("%s: got rules %v", name, got["rules_version"])
+		}
+	}
+}
