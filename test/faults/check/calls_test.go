@@ -27,7 +27,7 @@ func TestOnlyAnUnreadGoodbyeIsNoFaultOfTheArchive(t *testing.T) {
 			{Kind: record.Fault, Start: 100, End: 60_000, Fault: record.Trouble{Archive: true, Until: 60_000}},
 		}
 		result := &Result{Checked: map[Promise]int{}, Broken: map[Promise][]string{}}
-		(&checker{h, result, Options{Timed: true}}).archive()
+		(&checker{history: h, Result: result, Options: Options{Timed: true}}).archive()
 		if excused := len(result.Broken[Archive]) == 0; excused != c.excused {
 			t.Errorf("%s: excused is %v", name, excused)
 		}
@@ -56,7 +56,7 @@ func TestOnlyItsOwnRestartExcusesAProcess(t *testing.T) {
 		h := &history{events: []*record.Event{&c.call}, absences: []*record.Event{restart("a", 100, 200), restart("b", 201, 300)}}
 		h.faults = []*record.Event{{Kind: record.Fault, Start: 10, End: 20, Fault: record.Trouble{Restarted: []string{"c"}}}}
 		result := &Result{Checked: map[Promise]int{}, Broken: map[Promise][]string{}, Away: map[string]*Latencies{}}
-		(&checker{h, result, Options{Timed: true}}).availability()
+		(&checker{history: h, Result: result, Options: Options{Timed: true}}).availability()
 		if excused := len(result.Broken[Seamless]) == 0; excused != c.excused {
 			t.Errorf("%s: excused is %v", name, excused)
 		}

@@ -32,7 +32,7 @@ func TestAClientLibrarysMistakesAreCaught(t *testing.T) {
 			{Kind: record.LibraryExport, Status: 200, Start: 20, End: 30, Sessions: []report.Session{{ID: "s"}}, Lines: c.lines},
 		}}
 		result := &Result{Checked: map[Promise]int{}, Broken: map[Promise][]string{}, Counts: map[string]int{}}
-		(&checker{h, result, Options{}}).library()
+		(&checker{history: h, Result: result, Options: Options{}}).library()
 		if len(result.Broken[Clients]) != c.broken {
 			t.Errorf("%s: %q", name, result.Broken[Clients])
 		}
