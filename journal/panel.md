@@ -29,7 +29,7 @@ The desk's upkeep grows with the room, and is paid just when the storm comes. So
 | How do the person's own sessions take part? | The query service makes windows of the reports that it has read anyway | Asking their lane, which is one more shard in each round |
 | Which rate? | One in 32 at every size | A rate that falls with the size. The mix has 1,500 viewers on a relay whatever the room, and at one in 64 their 23 witnesses are under the 30 that clear a relay. The panel of two million costs what a room of 65,536 does |
 | When does placement begin? | At 16,384 sessions, so only the first lane is mixed | At 65,536, which leaves four mixed lanes on four shards |
-| What about a rolling upgrade? | Compare everybody, and stay provisional | A final of everybody, whose digest would change under the same `rules_version` |
+| What about a rolling upgrade? | At first, compare everybody and stay provisional. [Now](one-release-an-answer.md), ask upgraded copies | A final of everybody, whose digest would change under the same `rules_version` |
 
 ## Does it give everybody's blame?
 
@@ -85,10 +85,9 @@ So a mixed lane's panel now has a roster of its own, and to the rest of the code
 ## Under faults
 
 `go run ./test/faults --panel` builds the cluster with a threshold of 1,000, so that the harness's keynotes have a panel. With seed 611 and nine faults, 2,228 verdicts rested on one, and no digest differed from `diagnose`.
-It has not had a round of every fault, and it does not check `everybody`. With `--upgrade-from` it rightly complains of the verdicts that are put off during the upgrade.
+It has not had a round of every fault, and it does not check `everybody`.
 
 ## Not done
 
 - A room that filled under 4.0.0 has not been timed. Each of its lanes decodes up to half of a block for the first probe on it.
 - A sender's ticket compares everybody, and on a million it meets cold lanes.
-- During an upgrade, a ticket could go to upgraded copies where each shard has one, and be final.

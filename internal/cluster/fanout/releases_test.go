@@ -8,6 +8,7 @@ import (
 	"example.com/freezeframe/internal/diagnosis/timeline"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/internal/lib/knownbug"
 )
 
 // rolling has the nodes a to d, with shard 0 on the first three and shard 1 on the last three.
@@ -60,5 +61,16 @@ func TestANodeOfRelease4JudgesWhileOneServes(t *testing.T) {
 		if all := rolling(6, runs); all.oldNodeFor("room") != c.judge || all.anyLacksUpgraded() != c.lacksPanels {
 			t.Errorf("%s: the judge is %q, and panels lack: %v", runs, all.oldNodeFor("room"), all.anyLacksUpgraded())
 		}
+	}
+}
+
+func TestATollIsExactWhileAShardHasNoUpgradedCopy(t *testing.T) {
+	if knownbug.Expect(t, "counts it in its own way") {
+		return
+	}
+	r := &round{request: askRequest{Questions: []*scan.Question{{Toll: new(timeline.TollQuestion)}}, Shards: []shardRef{{Shard: 0}}}}
+	r.heedReleases(func() releases { return rolling(6, "4445") })
+	if r.roughToll {
+		t.Error("a lane of release 4.0.0 counts it in its own way")
 	}
 }

@@ -11,13 +11,15 @@ import (
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/cborenc"
+	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/server/auth"
 )
 
 // midUpgrade has a node of release 4.0.0 for every room, once it has been asked so many times.
 type midUpgrade struct {
 	unaware int
-	down    bool
+	// down says that the node does not answer, and tried that it was sent a ticket.
+	down, tried bool
 	// ruling is that node's answer to any ticket.
 	ruling ruling
 }
@@ -32,6 +34,7 @@ func (u *midUpgrade) OldJudgeFor(string) string {
 }
 
 func (u *midUpgrade) Forward(ctx context.Context, _ string, _ []byte, here fanout.Hearing) ([]byte, error) {
+	u.tried = true
 	if u.down {
 		return here(ctx)
 	}
@@ -65,5 +68,19 @@ func TestANodeOfRelease4HearsATicketWhosePanelIsNotReady(t *testing.T) {
 		if got := b.want(http.StatusOK, ticketLine, b.as(auth.Agent), "").json; got["rules_version"] != c.want["rules_version"] {
 			t.Errorf("%s: got rules %v", name, got["rules_version"])
 		}
+	}
+}
+
+func TestATicketWithAllWitnessesIsPassedOnWhileItsPanelIsNotReady(t *testing.T) {
+	if knownbug.Expect(t, "was heard here") {
+		return
+	}
+	b := newRig(t)
+	b.fillRoom()
+	judges := &midUpgrade{down: true}
+	b.Judges = judges
+	b.want(http.StatusOK, ticketLine+"&witnesses=all", b.as(auth.Agent), "")
+	if !judges.tried {
+		t.Error("the ticket was heard here")
 	}
 }
