@@ -28,7 +28,7 @@ func TestAStoppingNodeDoesNotSayThatOwnersAreOutOfReach(t *testing.T) {
 	defer replica.Close()
 	for i, entry := range [][]byte{
 		command.Encode(command.KindSettings, &command.Settings{
-			ClusterVersion: placement.LatestClusterVersion, MapVersion: 1, Lateness: 1000, Retention: 1 << 32, LaneSize: 8, FoundingShards: 1, Shards: 1, RoomShards: 1,
+			ClusterVersion: placement.LatestClusterVersion, MapVersion: 1, Lateness: 1000, Retention: 1 << 32, LaneSize: 8, FoundingShards: 2, Shards: 2, RoomShards: 2,
 		}),
 		command.Encode(command.KindAssign, &command.Assign{Room: "room", Sessions: []report.Session{{ID: "s", Participant: "u", JoinedAt: now}}, Now: now, LaneSize: 8}),
 		command.Encode(command.KindErase, &command.Erase{Lane: command.LaneName{Room: "room"}, Now: now}),
