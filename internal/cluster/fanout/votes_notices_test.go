@@ -20,8 +20,8 @@ import (
 
 // Its answer would have late reports refused in a rolling restart, though the other copies can tell the owners.
 func TestAStoppingNodeDoesNotSayThatOwnersAreOutOfReach(t *testing.T) {
-	const now = 1_799_093_520_000
-	replica, err := shard.Open(0, "/shard", shard.Options{History: history.Options{FS: vfs.NewMem()}, SealEvery: time.Hour, Now: time.Now, Windows: shard.NewWindowCache(1 << 20)})
+	const now, home = 1_799_093_520_000, 1
+	replica, err := shard.Open(home, "/shard", shard.Options{History: history.Options{FS: vfs.NewMem()}, SealEvery: time.Hour, Now: time.Now, Windows: shard.NewWindowCache(1 << 20)})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -31,6 +31,7 @@ func TestAStoppingNodeDoesNotSayThatOwnersAreOutOfReach(t *testing.T) {
 			ClusterVersion: placement.LatestClusterVersion, MapVersion: 1, Lateness: 1000, Retention: 1 << 32, LaneSize: 8, FoundingShards: 2, Shards: 2, RoomShards: 2,
 		}),
 		command.Encode(command.KindAssign, &command.Assign{Room: "room", Sessions: []report.Session{{ID: "s", Participant: "u", JoinedAt: now}}, Now: now, LaneSize: 8}),
+		command.Encode(command.KindErase, &command.Erase{Lane: command.LaneName{Room: "room"}, Begin: true, Now: now}),
 		command.Encode(command.KindErase, &command.Erase{Lane: command.LaneName{Room: "room"}, Now: now}),
 	} {
 		if _, err := replica.Apply(uint64(i+1), entry); err != nil {
