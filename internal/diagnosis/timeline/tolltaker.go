@@ -153,7 +153,7 @@ func (t *tollTaker) settle(senders Senders, revisit Revisit, late func() error) 
 		}
 	}
 	for tags, totals := range byTags {
-		t.toll.addTags(tags, totals)
+		t.toll.AddTags(tags, totals)
 	}
 	return t.toll, nil
 }
