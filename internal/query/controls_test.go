@@ -3,11 +3,13 @@ package query_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"slices"
 	"testing"
 
+	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/query/offline"
@@ -73,4 +75,36 @@ func exportOf(t *testing.T, path, room string) (all, alone *offline.Rooms, _ []b
 		t.Fatal(err)
 	}
 	return all, alone, text.Bytes()
+}
+
+// The relay failed all its ten rooms, in a restless fleet. A healthy room's relay has the same total, which thus seems to spare one room of eleven.
+func TestARelayIsBlamedThoughAStrangerSharesItsTotal(t *testing.T) {
+	const room, relay = "faults-1-calla-1799575887733", "shared-1-1799575887733"
+	rooms, _, _ := exportOf(t, "testdata/stranger-in-a-total.jsonl.gz", room)
+	span := clock.Span{From: 1799575899000, To: 1799575909000}
+	if v := orPanic(rooms.Service().Verdict(t.Context(), room, "u-1", span, query.Options{})); v.Culprit != relay {
+		t.Errorf("the verdict is %q", v.Sentence)
+	}
+}
+
+// A busy, healthy relay would thin out the trouble of one that fails its viewers in turn.
+func TestAChronicRelayIsBlamedThoughAStrangerSharesItsTotal(t *testing.T) {
+	const path, relay = "../../internal/tools/grade/testdata/cases/model-relay-chronic/recording.jsonl.gz", "lon-2"
+	rooms, _, _ := exportOf(t, path, "lon-2-r0")
+	stranger := ""
+	for n := 0; relayvote.TotalID(stranger) != relayvote.TotalID(relay); n++ {
+		stranger = fmt.Sprint("r", n)
+	}
+	span := clock.Span{From: 1799090125000, To: 1799090260000}
+	calm := relayvote.Tally{First: span.From/1000 - 300, Counts: slices.Repeat([]relayvote.Counts{{relayvote.Fine: 5}}, 600)}
+	var text bytes.Buffer
+	lines := recording.NewWriter(&text)
+	for n := range 500 {
+		calm.Room = relayvote.IDOf(stranger, fmt.Sprint(n))
+		orPanic(0, lines.Evidence(&recording.Evidence{Relay: stranger, Tally: calm}))
+	}
+	orPanic(0, errors.Join(lines.Flush(), rooms.Load(t.Context(), "the stranger's rooms", &text)))
+	if v := orPanic(rooms.Service().Verdict(t.Context(), "lon-2-r0", "lon-2-r0-v0", span, query.Options{})); v.Culprit != relay {
+		t.Errorf("the verdict is %q", v.Sentence)
+	}
 }

@@ -62,6 +62,8 @@ type others struct {
 	noFinalYet bool
 
 	read map[relayvote.Want][]relayvote.Tally
+	// ownVotes has the tallies of the ticket's own room that were left out of those.
+	ownVotes map[relayvote.Want][]relayvote.Tally
 	// fetched has the wants that were read, in order, and surveyed those for which the ticket's own room is read too.
 	fetched, surveyed []relayvote.Want
 	// open has the relays whose watermarks have not passed, and gap says why some rooms were not read.
@@ -106,13 +108,38 @@ func (o *others) Ask(questions ...relayvote.Question) ([]relayvote.Finding, erro
 }
 
 func (o *others) Compare(questions ...relayvote.Question) ([]relayvote.Control, error) {
-	controls, err := consult(o, questions, relayvote.Compare, func(q relayvote.Question) relayvote.Want {
-		return relayvote.Want{Relay: relayvote.AllRelays, About: q.Relay, Seconds: q.Reads(o.reads)}
-	})
-	for i := range controls {
-		controls[i] = o.heedCohorts(questions[i], controls[i])
+	wantOf := func(q relayvote.Question) relayvote.Want {
+		return relayvote.Want{Relay: q.Relay, Seconds: q.Reads(o.reads)}
 	}
-	return controls, err
+	if err := o.fetchControls(questions, wantOf); err != nil {
+		return nil, err
+	}
+	controls := make([]relayvote.Control, len(questions))
+	for i, q := range questions {
+		controls[i] = o.heedCohorts(q, o.control(q, wantOf(q), relayvote.Compare))
+	}
+	return controls, nil
+}
+
+// totalsBeside returns the want of all relays' totals in the seconds of one relay's want.
+func totalsBeside(accused relayvote.Want) relayvote.Want {
+	return relayvote.Want{Relay: relayvote.AllRelays, About: accused.Relay, Seconds: accused.Seconds}
+}
+
+// fetchControls fetches, in one round, the accused relays' rooms and the totals beside them. The rooms have mostly been read already.
+func (o *others) fetchControls(questions []relayvote.Question, accusedIn func(relayvote.Question) relayvote.Want) error {
+	return o.fetch(questions, func(q relayvote.Question) relayvote.Want { return totalsBeside(accusedIn(q)) }, accusedIn)
+}
+
+// control answers a question from what fetchControls has read.
+func (o *others) control(q relayvote.Question, accused relayvote.Want, answer judge[relayvote.Control]) relayvote.Control {
+	totals := changesIn(o.read[totalsBeside(accused)])
+	if o.gap == nil { // Otherwise the relay's rooms that are out of reach would pass for strangers.
+		rooms := changesIn(slices.Concat(o.read[accused], o.ownVotes[accused]))
+		totals.now = relayvote.WithoutStrangers(q.Relay, accused.Seconds, totals.now, rooms.now)
+		totals.then = relayvote.WithoutStrangers(q.Relay, accused.Seconds, totals.then, rooms.then)
+	}
+	return heedChanges(o, q, accused.Seconds, totals, answer)
 }
 
 // judge answers a question from the tallies of some seconds.
@@ -125,17 +152,19 @@ func consult[T any](o *others, questions []relayvote.Question, answer judge[T], 
 	}
 	answers := make([]T, len(questions))
 	for i, q := range questions {
-		answers[i] = heedChanges(o, q, wantOf(q), answer)
+		answers[i] = heedChanges(o, q, wantOf(q).Seconds, changesIn(o.read[wantOf(q)]), answer)
 	}
 	return answers, nil
 }
 
-func (o *others) fetch(questions []relayvote.Question, wantOf func(relayvote.Question) relayvote.Want) error {
+func (o *others) fetch(questions []relayvote.Question, wantsOf ...func(relayvote.Question) relayvote.Want) error {
 	var wants []relayvote.Want
 	for _, question := range questions {
-		want := wantOf(question)
-		if _, known := o.read[want]; !known && question.Relay != "" && want.Seconds.Len() > 0 && !slices.Contains(wants, want) {
-			wants = append(wants, want)
+		for _, wantOf := range wantsOf {
+			want := wantOf(question)
+			if _, known := o.read[want]; !known && question.Relay != "" && want.Seconds.Len() > 0 && !slices.Contains(wants, want) {
+				wants = append(wants, want)
+			}
 		}
 	}
 	return o.fetchWants(wants)
@@ -165,14 +194,14 @@ func (o *others) fetchWants(wants []relayvote.Want) error {
 	}
 	mayBeOpen := votes.Gap != nil && o.noFinalYet && !votes.Passed
 	for i, want := range q.Wants {
-		evidence, own := votes.Evidence[i], relayvote.IDOf(want.Relay, o.room)
+		evidence := votes.Evidence[i]
 		if want.Relay == relayvote.AllRelays {
 			// A control has no witnesses, so an erasure revises a verdict only if it changes the control.
 			evidence.JoinErasedPieces()
 		}
 		o.inPieces = o.inPieces || evidence.InPieces()
 		if !slices.Contains(o.surveyed, want) {
-			evidence.Tallies = slices.DeleteFunc(evidence.Tallies, func(t relayvote.Tally) bool { return t.Room == own })
+			evidence.Tallies = o.setOwnAside(want, evidence.Tallies)
 		}
 		o.read[want], o.fetched = evidence.Tallies, append(o.fetched, want)
 		if relay := cmp.Or(want.About, want.Relay); (mayBeOpen || evidence.Watermark < o.reads.To) && !slices.Contains(o.open, relay) {
@@ -182,27 +211,54 @@ func (o *others) fetchWants(wants []relayvote.Want) error {
 	return nil
 }
 
-// heedChanges answers a question, and notes the late reports and erased rooms if the answer would differ without them.
-func heedChanges[T any](o *others, q relayvote.Question, want relayvote.Want, answer judge[T]) T {
-	var now, then []relayvote.Tally
-	var late, erased int
-	for _, t := range o.read[want] {
+// setOwnAside moves the tallies of the ticket's own room to ownVotes, and returns the rest.
+func (o *others) setOwnAside(want relayvote.Want, tallies []relayvote.Tally) []relayvote.Tally {
+	if o.ownVotes == nil {
+		o.ownVotes = map[relayvote.Want][]relayvote.Tally{}
+	}
+	id := relayvote.IDOf(want.Relay, o.room)
+	var own []relayvote.Tally
+	rest := tallies[:0]
+	for _, t := range tallies {
+		if t.Room == id {
+			own = append(own, t)
+		} else {
+			rest = append(rest, t)
+		}
+	}
+	o.ownVotes[want] = own
+	return rest
+}
+
+// changedVotes has some tallies as they are now, and as they were when the watermarks passed. It counts the late reports and the erased marks.
+type changedVotes struct {
+	now, then    []relayvote.Tally
+	late, erased int
+}
+
+func changesIn(tallies []relayvote.Tally) (v changedVotes) {
+	for _, t := range tallies {
 		switch {
 		case t.Late && t.Erased:
 		case t.Late:
-			now, late = append(now, t), late+t.Total()
+			v.now, v.late = append(v.now, t), v.late+t.Total()
 		case t.Erased:
-			then, erased = append(then, t), erased+1
+			v.then, v.erased = append(v.then, t), v.erased+1
 		default:
-			now, then = append(now, t), append(then, t)
+			v.now, v.then = append(v.now, t), append(v.then, t)
 		}
 	}
+	return v
+}
+
+// heedChanges answers a question, and notes the late reports and erased rooms if the answer would differ without them.
+func heedChanges[T any](o *others, q relayvote.Question, seconds relayvote.Seconds, v changedVotes, answer judge[T]) T {
 	if o.asFirstClosed {
-		return answer(q, want.Seconds, then)
+		return answer(q, seconds, v.then)
 	}
-	finding := answer(q, want.Seconds, now)
-	if late+erased > 0 && !reflect.DeepEqual(finding, answer(q, want.Seconds, then)) {
-		o.late, o.erased = max(o.late, late), max(o.erased, erased)
+	finding := answer(q, seconds, v.now)
+	if v.late+v.erased > 0 && !reflect.DeepEqual(finding, answer(q, seconds, v.then)) {
+		o.late, o.erased = max(o.late, v.late), max(o.erased, v.erased)
 	}
 	return finding
 }

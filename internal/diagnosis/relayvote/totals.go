@@ -10,8 +10,9 @@ import (
 // Controls need to know how every relay fared, which is far too much to pass on room by room. So rooms are added up into totals.
 //
 // A total is a Tally. Its Room names a group of relays, and nearly every group holds one relay or none. The groups bound
-// the totals, however many relays the clients invent. In each second, a room adds shareUnits to its relay's total:
-// one room weighs as much as another, so that a keynote which loses its host does not make a relay look failed.
+// the totals, however many relays the clients invent. An accused relay answers for its own rooms alone (WithoutStrangers).
+// In each second, a room adds shareUnits to its relay's total: one room weighs as much as another,
+// so that a keynote which loses its host does not make a relay look failed.
 //
 // A room's share does not add up over its lanes. So whoever holds only a part of a room, or reports of it that are
 // late or erased, passes those on as pieces, and the reader adds them to the totals.
@@ -142,4 +143,35 @@ func (e *Evidence) JoinErasedPieces() {
 			e.Whole = append(e.Whole, t.Room)
 		}
 	}
+}
+
+// WithoutStrangers returns totals and pieces in which a relay's group has no rooms but the relay's own, given the tallies of all those.
+// Another relay in the group would make it seem to have spared rooms, or to have failed some that it never had.
+//
+// A second stands as it is unless the group has more rooms in it than the relay, so that it stays as recent as the other totals.
+// The strangers are no witnesses either: they cannot be told from own rooms that reported between the two readings.
+func WithoutStrangers(relay string, seconds Seconds, tallies, ownRooms []Tally) []Tally {
+	id := TotalID(relay)
+	var group, rest []Tally
+	for _, t := range tallies {
+		if t.Room.total() == id {
+			group = append(group, t)
+		} else {
+			rest = append(rest, t)
+		}
+	}
+	own := Totals{Seconds: seconds}
+	ownCounts := own.sumsFrom(id, seconds.First)
+	for _, room := range Sum(ownRooms, seconds) {
+		own.AddRoom(id, room)
+	}
+	for _, total := range AddUp(group, seconds) {
+		for i, counts := range total.Counts {
+			if counts.Total() > ownCounts[i].Total() {
+				total.Counts[i] = ownCounts[i]
+			}
+		}
+		rest = append(rest, total)
+	}
+	return rest
 }
