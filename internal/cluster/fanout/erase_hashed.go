@@ -58,6 +58,21 @@ func (r *Router) ErasedSessions(ctx context.Context, room, participant string) (
 	return readShard[[]command.ErasedSession](ctx, r, home, erasedSessionsMethod, eraser.StandingQuestion{Room: room, Participant: participant})
 }
 
+// FingerprintsIn is ErasedSessions for those that existed by a time, in a room that only a hash names. No home can be found by that, so every shard is asked.
+func (r *Router) FingerprintsIn(ctx context.Context, room eraser.Hash, by int64) ([]command.ErasedSession, error) {
+	var mu sync.Mutex
+	var all []command.ErasedSession
+	q := eraser.StandingQuestion{Hashed: &eraser.HashedRoom{Room: room, By: by}}
+	err := forEachShard(r.cluster.Shards(), func(id uint32) error {
+		found, err := readShard[[]command.ErasedSession](ctx, r, id, erasedSessionsMethod, q)
+		mu.Lock()
+		defer mu.Unlock()
+		all = append(all, found...)
+		return err
+	})
+	return tombstone.FingerprintsOf(all).Entries(), err
+}
+
 func (replicas Replicas) erasedSessions(ctx context.Context, request *shardRequest[eraser.StandingQuestion]) ([]command.ErasedSession, error) {
 	replica, err := replicas(ctx, request.Shard, request.After)
 	if err != nil {

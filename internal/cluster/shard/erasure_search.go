@@ -47,13 +47,15 @@ func (s *Shard) Standing(q *eraser.StandingQuestion) (found eraser.Standing, err
 }
 
 // ErasedSessions returns the sessions that an erasure has met in a room whose home is this shard, or in an earlier one of its id.
-// Without a room, it returns those that a restore has left on every shard.
+// With neither a room nor its hash, it returns those that a restore has left on every shard.
 func (s *Shard) ErasedSessions(ctx context.Context, q *eraser.StandingQuestion) (met []command.ErasedSession, err error) {
 	search := func(prefix string, visit func(string, []byte) bool) error {
 		return s.table.Search(ctx, prefix, prefix, visit)
 	}
 	err = s.read(func() (err error) {
 		switch {
+		case q.Hashed != nil:
+			met, err = s.tombstones().FingerprintsIn(q.Hashed.Room.InTombstones(), q.Hashed.By, search)
 		case q.Room == "":
 			met, err = s.tombstones().Homeless(search)
 		case q.Participant == "":

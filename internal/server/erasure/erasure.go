@@ -51,6 +51,7 @@ type Rooms interface {
 	EraseBarredName(ctx context.Context, room, participant string, repeats int64) error
 	HasErasedName(ctx context.Context, room, participant string) (bool, error)
 	ErasedSessions(ctx context.Context, room, participant string) ([]command.ErasedSession, error)
+	FingerprintsIn(ctx context.Context, room eraser.Hash, by int64) ([]command.ErasedSession, error)
 	Stays(ctx context.Context, q *scan.StaysQuestion) (scan.Stays, error)
 
 	EraseAgain(ctx context.Context, room, participant string, at int64) error

@@ -80,6 +80,8 @@ type Mender struct {
 	Receipts Receipts
 	// Serves says why its copies do not serve, if they do not.
 	Serves func() error
+	// LeadsList reports whether its copy leads the shard that has the list.
+	LeadsList func() bool
 	// Spared and SetAside are membership.Host's.
 	Spared   func(shards []uint32, vouchedAt time.Time) bool
 	SetAside func() []string
@@ -217,6 +219,7 @@ func (v *Vouches) Run(ctx context.Context, m *Mender) {
 	var repeating sync.WaitGroup
 	defer repeating.Wait()
 	repeating.Go(func() { m.recheck(ctx) })
+	repeating.Go(func() { m.spellOutCrowds(ctx) })
 	repeating.Go(func() {
 		for sleep.For(ctx, lookEvery) {
 			if owed := v.where(func(d *duty) bool { return !d.Repeated }); len(owed) > 0 && m.Serves() == nil {

@@ -7,6 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"example.com/freezeframe/internal/cluster/fanout"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/cluster/shard/eraser"
 	"example.com/freezeframe/internal/cluster/shard/tombstone"
 	"example.com/freezeframe/internal/lib/caller"
 	"example.com/freezeframe/internal/lib/knownbug"
@@ -108,6 +111,48 @@ func TestALeftAtAfterARestoreStoresNoSessionOfALargeRoomThatRelease4Erased(t *te
 	if text := c.text("large"); strings.Contains(text, session.Participant) {
 		t.Errorf("the erased session is stored again: %s", text)
 	}
+}
+
+// The cluster that made such an erasure still has each session's tombstone, so once it is upgraded its logs get their fingerprints.
+func TestAnUpgradedClusterLogsTheSessionsOfALargeRoomThatRelease4Erased(t *testing.T) {
+	t.Parallel()
+	source := start(t, 3, node.Config{})
+	backup := source.backupFile()
+	ahead := annaAhead("ahead", crowdAhead/2)
+	sessions := []report.Session{ahead}
+	for i := range 1100 {
+		sessions = append(sessions, report.Session{ID: fmt.Sprint("s", i), Participant: fmt.Sprint("p", i), JoinedAt: time.Now().Add(crowdAhead).UnixMilli()})
+	}
+	source.send("large", sessions...)
+	source.eraseAsRelease4("large")
+	source.down()
+	source.up()
+	source.eventually("the logs have the fingerprints", func() bool {
+		encoded, _ := owedTo(backup, source.auditLogs...) // which fails until a majority has logged the list
+		owed := must(erasure.DecodeOwed(encoded))
+		const crowdAndFingerprints = 1 + 4
+		return len(owed.Erasures) == 1 && len(owed.Erasures[0].Sessions) == crowdAndFingerprints
+	})
+	source.down()
+
+	c := source.restored(backup, node.Config{})
+	ahead.LeftAt = ahead.JoinedAt + 1000
+	twin := report.Session{ID: "new", Participant: "u-new", JoinedAt: ahead.JoinedAt, LeftAt: ahead.LeftAt}
+	c.send("large", ahead, twin)
+	if text := c.text("large"); strings.Contains(text, ahead.Participant) || !strings.Contains(text, twin.Participant) {
+		t.Errorf("after an erased session and a new one, the room has %s", text)
+	}
+}
+
+// eraseAsRelease4 erases a large room, and lists its sessions as a crowd.
+func (c *cluster) eraseAsRelease4(room string) {
+	router := c.nodes[0].Router
+	ctx, erased := fanout.WithErasureTime(c.ctx)
+	check(c.t, c.asTold(func() error { return router.EraseRoom(ctx, room) }))
+	crowd := tombstone.Crowd(must(router.ErasedSessions(c.ctx, room, "")))
+	listed := must(router.ErasuresAfter(c.ctx, 0))
+	entry := command.ListedErasure{At: erased.At(), Room: eraser.HashOf(room).String(), Sessions: crowd}
+	must(router.ListErasures(c.ctx, &command.ListErasures{Members: listed.Members, Erasures: []command.ListedErasure{entry}}))
 }
 
 // A release before 4.0.0 logged no sessions with an erasure. So the backup, the logs and the request are the same whether the session was

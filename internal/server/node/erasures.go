@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"example.com/freezeframe/internal/cluster/fanout"
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/rpc"
 	"example.com/freezeframe/internal/cluster/shard/command"
@@ -42,6 +43,7 @@ func (n *Node) logErasures(ctx context.Context, config *Config) {
 	}
 	host := n.host.Load()
 	mender := &erasure.Mender{Eraser: n.Eraser, Logs: config.Audit.Files, Receipts: receipts, Serves: host.Ready, Spared: host.Spared, SetAside: host.SetAside, Tell: tell}
+	mender.LeadsList = func() bool { return slices.Contains(host.Leading(), fanout.ListShard) }
 	n.running.Go(func() { n.vouches.Run(ctx, mender) })
 }
 

@@ -5,7 +5,17 @@ import "example.com/freezeframe/internal/cluster/shard/command"
 // These are what the node that runs an erasure asks the shards, and their answers.
 
 // StandingQuestion names a room, and perhaps a participant.
-type StandingQuestion struct{ Room, Participant string }
+type StandingQuestion struct {
+	Room, Participant string
+	// Hashed stands for both in a question for erased sessions, from cluster version 7.
+	Hashed *HashedRoom `cbor:",omitempty"`
+}
+
+// HashedRoom asks for the fingerprints of the erased sessions that existed by a time, in a room whose id is no longer known.
+type HashedRoom struct {
+	Room Hash
+	By   int64
+}
 
 // Standing is what an erasure needs to know of a room, also of one that is hidden or gone.
 type Standing struct {

@@ -29,6 +29,22 @@ func Crowd(sessions []command.ErasedSession) []command.ErasedSession {
 
 func isCrowd(e *command.ErasedSession) bool { return len(e.Hash) == partBytes }
 
+// HasCrowd reports whether one is among some entries.
+func HasCrowd(sessions []command.ErasedSession) bool {
+	return slices.ContainsFunc(sessions, func(e command.ErasedSession) bool { return isCrowd(&e) })
+}
+
+// FingerprintsIn lists the erased sessions that existed by a time, in the room with a Hash. Later ones are of a later meeting.
+func (s Set) FingerprintsIn(room []byte, by int64, search Search) ([]command.ErasedSession, error) {
+	var all Fingerprints
+	err := s.eachSession(search, string(room[:partBytes]), func(key string, t *session) {
+		if t.Since <= by {
+			all.add(t.describe(key))
+		}
+	})
+	return all.Entries(), err
+}
+
 // SessionsIn returns, in order, those of a room's sessions that an erasure has met, or else their fingerprints.
 func (s Set) SessionsIn(room string, search Search) (met []command.ErasedSession, _ error) {
 	var all Fingerprints
