@@ -14,6 +14,7 @@ import (
 // laneWork is the queue of the questions to lanes, by room. dearWork is the same for the dear questions on large rooms.
 //
 // A ticket's later rounds go first and only its first is refused for waiting, so the work that is done under overload ends in verdicts.
+// No room is refused while it has no more waiting than one request brings.
 var laneWork, dearWork = queueFor(cpubudget.Tickets), queueFor(cpubudget.Pages)
 
 // queueFor lets one room have all of a share. The other rooms have places beside those, as a question keeps its own while it reads the disk.
@@ -26,7 +27,7 @@ func queueFor(share *cpubudget.Share) *fairqueue.Queue {
 		}
 		return max(2*runtimetune.Cores(), leastPlaces), room
 	}
-	return fairqueue.New(fairqueue.Limits{Places: places, Use: share.Use, Waiting: 4096, Wait: time.Second})
+	return fairqueue.New(fairqueue.Limits{Places: places, Use: share.Use, Waiting: 4096, Wait: time.Second, Few: lanesAtOnce})
 }
 
 func (r *askRequest) queue() *fairqueue.Queue {

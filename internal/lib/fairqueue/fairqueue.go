@@ -26,6 +26,8 @@ type Limits struct {
 	Waiting int
 	// Wait is how long work that is not urgent may wait.
 	Wait time.Duration
+	// Few is how much of one tenant's work may wait for longer. So little is no flood: it waits for other tenants, or for a slow machine.
+	Few int
 }
 
 // Queue is safe for concurrent use.
@@ -103,30 +105,39 @@ func (q *Queue) enter(ctx context.Context, name string, urgent bool) (*tenant, e
 		return nil, ErrFull
 	}
 	line, placed := &t.urgent, make(chan struct{})
-	var late <-chan time.Time
 	if !urgent {
-		line, late = &t.normal, time.After(q.limits.Wait)
+		line = &t.normal
 	}
 	waiter := line.PushBack(placed)
 	q.waiting, q.backlogged[t] = q.waiting+1, true
 
+	for {
+		q.await(ctx, placed, urgent)
+		select {
+		case <-placed:
+			return t, nil
+		default:
+		}
+		if ctx.Err() != nil || t.waiting() > q.limits.Few {
+			q.remove(t, line, waiter)
+			q.forget(t)
+			return nil, cmp.Or(ctx.Err(), ErrFull)
+		}
+	}
+}
+
+// await lets go of the lock until some work has a place, ctx ends or, unless the work is urgent, it has waited for long.
+func (q *Queue) await(ctx context.Context, placed <-chan struct{}, urgent bool) {
 	q.mu.Unlock()
-	err := ErrFull
+	defer q.mu.Lock()
+	var late <-chan time.Time
+	if !urgent {
+		late = time.After(q.limits.Wait)
+	}
 	select {
 	case <-placed:
 	case <-late:
 	case <-ctx.Done():
-		err = ctx.Err()
-	}
-	q.mu.Lock()
-
-	select {
-	case <-placed:
-		return t, nil
-	default:
-		q.remove(t, line, waiter)
-		q.forget(t)
-		return nil, err
 	}
 }
 

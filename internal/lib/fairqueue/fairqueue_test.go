@@ -132,3 +132,31 @@ func TestPlacesFollowTheirLimit(t *testing.T) {
 		}
 	})
 }
+
+func TestAFewAreNotRefusedHoweverLongThePlacesAreHeld(t *testing.T) {
+	for _, holder := range []string{"quiet", "another"} {
+		bubble.Test(t, func(t *testing.T) {
+			const few = 3
+			q := New(Limits{Places: func() (int, int) { return 1, 1 }, Waiting: 100, Wait: time.Second, Few: few})
+			var callers sync.WaitGroup
+			callers.Go(func() { _ = q.Do(t.Context(), holder, false, taking(5*time.Second)) })
+			synctest.Wait()
+			var quiet, flood atomic.Int32
+			ask := func(name string, times int, done *atomic.Int32) {
+				for range times {
+					callers.Go(func() {
+						if q.Do(t.Context(), name, false, taking(0)) == nil {
+							done.Add(1)
+						}
+					})
+				}
+			}
+			ask("quiet", few, &quiet)
+			ask("flood", 20, &flood)
+			callers.Wait()
+			if quiet.Load() != few || flood.Load() != few {
+				t.Errorf("behind the work of %s, %d of %d were done, and %d of a flood", holder, quiet.Load(), few, flood.Load())
+			}
+		})
+	}
+}
