@@ -76,7 +76,7 @@ The logs summed up a room of over 1,000, as a session takes about 60 bytes there
 
 Voiding every doubtful `left_at` would have taken five lines, and lost the twin's registration. A Bloom filter would be half the size, but cannot be cut into lines or merged, and errs far more often.
 
-A restore takes 16 MiB, so past two million fingerprints the old sum stands in. It also does for what 4.0.0 logged.
+A restore takes 16 MiB, so past two million fingerprints the old sum stands in. It also does for what 4.0.0 logged, [until the upgrade](#large-rooms-that-400-erased).
 
 These figures are for three nodes and one room of 500,000 sessions, all registered ahead. Each is from one run on a machine of 32 cores at a load of about 100, so the times say little. After the restore, 5,000 erased sessions and 5,000 new ones were given a `left_at`.
 
@@ -95,15 +95,27 @@ A node writes those 8.6 MB again at each start, as it does the whole list. With 
 
 Three processes of 4.0.0 were replaced one by one, and at each step a room was erased and registered again at every node. Until the cluster reached version 7, all three stored it again, as 4.0.0 does. From then on none did, and a reload worked at each. After a crash of all three, every room was as before. A restore of a backup by 4.0.0 then took the logs of both releases.
 
+## Large rooms that 4.0.0 erased
+
+An upgraded cluster still has the tombstone of each such session, and its key begins with the hash that the list has for the room. So once the cluster is at version 7, the leader of the list's shard asks every shard for those that existed by the erasure's time. It lists the erasure again with their fingerprints, and a restore joins the entries by that time. This also covers rooms that were erased during the upgrade.
+
+| option | why not, or why |
+| --- | --- |
+| rewrite the list's entry | Logs that have its number would never take it again |
+| every node does it | Each log would get the fingerprints once for each node |
+| skip an erasure that has any fingerprints | A crash between two commands would leave the rest out for good |
+| **the leader lists what is lacking** | Chosen. It needs no state, and costs one search of those tombstones when a process first leads |
+
+The sum stays in the list beside the fingerprints, as nothing shows that those are whole. A new session that may be one of the erased is therefore still stored without its name.
+`TestAnUpgradedClusterLogsTheSessionsOfALargeRoomThatRelease4Erased` holds both histories.
+
 ## What no bytes can tell
 
 Two cases still break P39, and each has a test that is expected to fail. In each, a second history leaves the same bytes and needs the opposite answer.
 
 | case | its twin | what keeping P39 would cost the twin |
 | --- | --- | --- |
-| Release 4.0.0 erased a room of over 1,000, the backup lacks it, and the backend sends the `left_at` of a session that was registered ahead | The session is new, and is registered as it ends. That release logged one entry for the room, with its latest `joined_at`, and one session more or less does not change it | Its registration, which was acknowledged, and its reports |
+| Release 4.0.0 erased a room of over 1,000, the cluster was lost before its upgrade, the backup lacks the room, and the backend sends the `left_at` of a session that was registered ahead | The session is new, and is registered as it ends. That release logged one entry for the room, with its latest `joined_at`, and one session more or less does not change it | Its registration, which was acknowledged, and its reports |
 | A disk is rolled back with its audit file, and is vouched for while the other node that made an erasure is away | The snapshot is current, and nothing was erased | P35: a true vouch must restore service while that node is away |
 
 In the first, the session is stored and its name is not, which `TestALargeRoomsErasureThatRelease4LoggedKeepsTheNameOutAndLosesNoNewSession` holds for both histories.
-
-One part of the first could be mended, and was not. A cluster that has been upgraded still has each erased session's tombstone, and could log their fingerprints afterwards. That needs a search of the shards by a room's hash, and does nothing for a cluster that is lost while it runs 4.0.0.

@@ -61,3 +61,12 @@ That took the trial's capacity from 290 to between 570 and 770 tickets a second.
 
 The fault harness (seed 61) had four tickets refused within 100 ms, just after an outage. Its keynote has some 860 lanes of four sessions, and each lane took one of the
 room's 4,096 waiting places, so a dozen tickets at once filled the queue with almost no work. A request now has 32 lanes in the queue at a time. A room of 250,000 has 31 lanes of the default size, so nothing changes for it.
+
+## A lone ticket was refused
+
+`TestAGrownClusterFindsEveryRoomAndUsesEveryShard` once failed under the race detector on a loaded machine. Its only ticket, on a room of six, was told that questions "come faster than a node can answer them".
+Two lanes cannot fill the queue, so it had waited for a second. The queue and the shares of the cores belong to the process, and there the nodes of all parallel tests share them. One node that is behind with its reports cuts the places for all.
+
+But the limit was wrong on a real node too. It took any long wait for a flood, also when other rooms, the search for incidents or a stalled machine held the places. A refusal then sheds nothing.
+A queue for each node would have mended only the test. Now a room's question is refused for waiting only while over 32 of them wait, which is what one request can bring. The others wait until their callers give up.
+I did not make that run fail again, so which work held the places is not known. `TestAFewAreNotRefusedHoweverLongThePlacesAreHeld` has them held by the same room and by another.
