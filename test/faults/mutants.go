@@ -170,7 +170,7 @@ var mutants = map[string]mutant{
 		untilFleetsClose, check.UpToDate,
 	},
 	"late-votes-not-revised": {
-		patch("query/others.go", "o.late, o.erased = max(o.late, late), ", "o.late, o.erased = 0, "),
+		patch("query/others.go", "o.late, o.erased = max(o.late, v.late), ", "o.late, o.erased = 0, "),
 		untilFleetsClose, check.FinalStands,
 	},
 	"erased-witness-not-revised": {
