@@ -54,6 +54,8 @@ type Router struct {
 	moments     *moments
 	noteBatches *noteBatches
 	batches     *batches
+	// hasAllVotes is set by LacksVotesUntil.
+	hasAllVotes atomic.Bool
 	// erasuresHeard has when this process first heard of each count. See heedErasures.
 	erasuresHeard *lru.Cache[namesErased, time.Time]
 }

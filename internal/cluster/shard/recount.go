@@ -24,8 +24,8 @@ import (
 // Each release with other rules may find other incidents. So a second pass, over every lane from before the cluster version
 // that brought those rules, has them judged again. It starts afresh whenever they change.
 //
-// That pass also adds the votes which only the new rules give, such as those of people who never reached their relay. Verdicts do not
-// wait for it, as it can take days. So these are late votes like any other, and a verdict that they change is revised.
+// That pass also adds the votes which only the new rules give, such as those of people who never reached their relay. It can take days,
+// so only those people's own verdicts wait for it. To all others these are late votes, and a verdict that they change is revised.
 
 const (
 	// Verdicts wait for the recount if they read a time up to recountAheadMs after counting began.
@@ -42,8 +42,23 @@ func (s *Shard) noteNewRules(version int) {
 		return
 	}
 	s.counters.Settings.OldRulesThrough = s.counters.LastLane
+	if s.counters.Version < sessionsVoteFrom && version >= sessionsVoteFrom {
+		s.counters.Settings.OldVotesUntil = s.counters.Timekeeper.LogTime.Now
+	}
 	if state := s.votes.Recount(); state.Pass != votes.CountingVotes {
 		s.advanceRecount(&command.Recount{Next: votes.Recount{Step: state.Step + 1, Pass: votes.NotingTroubles}})
+	}
+}
+
+// LacksVotesUntil returns the time before which the second pass may have votes yet to add, or 0.
+func (s *Shard) LacksVotesUntil() int64 {
+	switch known := s.settings.Load(); {
+	case known.Cluster.ClusterVersion < sessionsVoteFrom:
+		return clock.Always.To
+	case known.OldVotesUntil == 0, s.votes.Recount().Pass == votes.Recounted && len(s.votes.Deferred()) == 0:
+		return 0
+	default:
+		return known.OldVotesUntil + recountAheadMs
 	}
 }
 

@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"slices"
@@ -74,13 +75,41 @@ func TestTheUpgradeAddsNoVoteToRoomsThatHaveTheirs(t *testing.T) {
 	}
 }
 
-func TestNoFinalLacksTheVotesThatTheUpgradeHasYetToAdd(t *testing.T) {
-	if knownbug.Expect(t, "is final, and diagnose says") {
-		return
+func (r *rig) LacksVotesUntil(context.Context) (until int64) {
+	for _, s := range r.shards {
+		until = max(until, s.LacksVotesUntil())
 	}
+	return until
+}
+
+func TestNoFinalLacksTheVotesThatTheUpgradeHasYetToAdd(t *testing.T) {
 	r, m, recorded := savedByRelease4(t, neverConnects)
-	if got, want := r.verdictOn(t, m), diagnosed(t, recorded, m); got.Status == verdict.Final && got.Digest != want.Digest {
-		t.Errorf("%q is final, and diagnose says %q", got.Sentence, want.Sentence)
+	s, want, service := r.shards[0], diagnosed(t, recorded, m), r.service()
+	for steps := 0; r.LacksVotesUntil(t.Context()) != 0; steps++ {
+		for range 3 { // a question that is repeated may not be judged again
+			r.runTo(r.now + 1000)
+			got := must(service.Verdict(t.Context(), m.id, "u-1", clock.Span{From: m.opened + 30_000, To: m.opened + 60_000}, query.Options{}))
+			if got.Status != verdict.Provisional || steps > 20 {
+				t.Fatalf("after %d steps the shard says %q, and diagnose %q", steps, got.Sentence, want.Sentence)
+			}
+		}
+		s.recount(t, 1)
+	}
+	if got := r.verdictOn(t, m); got.Digest != want.Digest || got.Status == verdict.Provisional {
+		t.Errorf("in the end the shard says %q, and diagnose %q", got.Sentence, want.Sentence)
+	}
+}
+
+func TestNoOtherVerdictWaitsForTheVotesThatTheUpgradeAdds(t *testing.T) {
+	r, connected, _ := savedByRelease4(t, nil)
+	r.runTo(r.now + 400_000)
+	later := r.enter("later", r.now-180_000, false, false, false)
+	r.deliver(later, 0, pastSeconds, neverConnects)
+	r.verdictOn(t, later) // which starts the relay's watermark
+	for _, m := range []*pastRoom{connected, later} {
+		if got := r.verdictOn(t, m); got.Status == verdict.Provisional || r.LacksVotesUntil(t.Context()) == 0 {
+			t.Errorf("%s: %q", m.id, got.Sentence)
+		}
 	}
 }
 

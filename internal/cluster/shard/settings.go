@@ -21,6 +21,8 @@ type settings struct {
 	Splits int `cbor:",omitempty"`
 	// OldRulesThrough is the last lane that was made before the rules last changed.
 	OldRulesThrough uint64 `cbor:",omitempty"`
+	// OldVotesUntil is the log time from which votes have counted sessions, in a shard that had lanes before.
+	OldVotesUntil int64 `cbor:",omitempty"`
 }
 
 // ClusterVersion returns the cluster version that the log has given the shard so far.
