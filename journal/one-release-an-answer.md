@@ -34,6 +34,8 @@ The pass that has old incidents judged again already reads every old lane. It no
 Those are late votes, so a verdict that they change is `revised`, and no final changes in silence. The pass had also counted by the old rules, and so would not have noted the relay's trouble.
 
 After the upgrade from 1.0.0, verdicts waited for such a pass. Here that would keep every old verdict that reads other rooms provisional for days at the peak, for the sake of a few.
+So only somebody who never connected waits, and only on a time from before the upgrade. The right answer wins over P47 there. The gateway asks the shards how far they are before it reads the votes, as the pass may end in between.
+At first a repeated question was final all the same, since it is not judged again while its stamp stands. Such a verdict now leaves no precedent.
 
 ## What the harness found
 
@@ -46,5 +48,5 @@ And it held a verdict against its incident as rules 7 judged that in the end. Un
 ## What is left
 
 - A page, a list of all witnesses and an issued verdict cannot be passed to a node of 4.0.0, which takes only tickets from its peers.
-- A verdict that lacks the added votes could wait for them, if the votes' owners passed on how far each shard's pass has got.
+- Another verdict can be final before the added votes come, and is revised if they change it.
 - A vote cannot be taken back, as counts only add up. So a session that reported twice a second keeps both.
