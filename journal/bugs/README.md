@@ -66,6 +66,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [Wrong verdicts that a second model still finds](mirror-images.md).
 - [A sender's thin loss seemed to be over, at some times of day](thin-loss-seemed-over.md).
 - [Wrong and undecided first answers in a storm](first-answers-in-a-storm.md).
+- [A background tab's minute was judged as one episode](background-tabs.md).
 - [An office that was most of a room's viewers convicted their relay](office-is-most-of-a-room.md).
 - [One fault inside another got a healthy relay blamed, or left a failed one in doubt](one-fault-inside-another.md).
 - [A relay that people could not connect to was cleared](relay-lets-nobody-in.md).
