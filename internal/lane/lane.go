@@ -74,6 +74,13 @@ func New(floor, now int64) *Lane {
 	return &Lane{roster: &roster.Roster{}, watermark: floor, opening: now, open: &Stretch{serial: 1}, departed: &departed{}}
 }
 
+// AwaitNobody lets an empty lane's watermark move, if its room's does. No registration need be on its way, so standing still would only hold up the room's finals.
+func (l *Lane) AwaitNobody() {
+	if l.Len() == 0 && l.watermark > 0 {
+		l.opening = 0
+	}
+}
+
 // VoteAs has the lane's new reports counted for their relays.
 func (l *Lane) VoteAs(voter votes.Voter) { l.voter = voter }
 

@@ -181,6 +181,9 @@ func (s *Shard) register(c *command.Register) (command.Result, error) {
 	if why := s.conflict(h, c.Sessions); why != nil {
 		return command.Result{Refusal: why}, nil
 	}
+	if c.Spare {
+		h.lane.AwaitNobody()
+	}
 	for _, session := range c.Sessions {
 		result.Places = append(result.Places, command.Place{Number: c.Lane.Number, Address: s.admit(h, session, now)})
 	}

@@ -45,6 +45,8 @@ type Register struct {
 	Floor int64
 	// Until, if set, is that of the Assign's result. After it the command is refused.
 	Until int64 `cbor:",omitempty"`
+	// Spare says that the lane was opened before any session was due for it, as a panel's is. From cluster version 7.
+	Spare bool `cbor:",omitempty"`
 }
 
 // Note stores a small record of a room on its home shard. The first value of a key stands.
