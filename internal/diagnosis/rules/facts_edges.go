@@ -17,9 +17,9 @@ import (
 
 // sendersFaultCameFirst: most of that sample lost this sender while they still got the others well, and lost those only later.
 func sendersFaultCameFirst(f *facts) bool {
-	// An outage is booked only once it is over. Until then, the sender's unanswered checks show it.
-	sendersLineFailed := senderLostPackets(f) || f.Outage && senderUnanswered(f)
-	if !senderOnOtherRelay(f) || !sendersLineFailed || !sendersRelaysViewersAloneLostAnother(f) {
+	// A line that fails can hold its sender's reports up.
+	lineMayHaveFailed := sendersLineFailed(f) || !f.sender.Complete
+	if !senderOnOtherRelay(f) || !lineMayHaveFailed || !sendersRelaysViewersAloneLostAnother(f) {
 		return false
 	}
 	var first votes
@@ -35,6 +35,9 @@ func sendersFaultCameFirst(f *facts) bool {
 	}
 	return first.hit >= episode.Several && first.most()
 }
+
+// sendersLineFailed: the sender lost packets. An outage is booked only once it is over, and until then their unanswered checks show it.
+func sendersLineFailed(f *facts) bool { return senderLostPackets(f) || f.Outage && senderUnanswered(f) }
 
 // sendersFaultEndedApart: the sender, who is on that relay too, got the others again well before or after this episode's end.
 // Otherwise the relay may have taken over from the uplink, and have cost more.

@@ -18,7 +18,7 @@ var upstream = table{
 	{all{everybodyHit, sendersRelayNamed}, []row{
 		{branchOutageBeyondUplink, all{outageOutweighsUplink}, blame(viewersRelay), ruleOutageBeyondUplink},
 		{"loss-long-after-relays-failure", all{senderLostHeavily, lossLongOutlastsRelaysFailure}, blame(sendersUplink), ruleUplink},
-		{branchUplinkFirst, all{sendersFaultCameFirst, anyOf(sendersFaultEndedApart, relayFailedAnotherWay)}, blame(sendersUplink), ruleUplink},
+		{branchUplinkFirst, all{sendersLineFailed, sendersFaultCameFirst, anyOf(sendersFaultEndedApart, relayFailedAnotherWay)}, blame(sendersUplink), ruleUplink},
 		{"uplink-then-its-relay", all{sendersFaultCameFirst}, either(sendersUplink, sendersRelay), ruleUplinkThenRelay},
 		{"senders-relay-failed-part", all{sendersLostTogether, sendersRelayFailedItsViewers}, blame(sendersRelay), ruleSenderRelay},
 	}},
