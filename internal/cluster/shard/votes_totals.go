@@ -12,17 +12,26 @@ import (
 func (s *Shard) readTotals(evidence *relayvote.Evidence, want relayvote.Want) error {
 	sums := s.votes.SumLanes(want)
 	defer sums.Release()
-	if err := s.eachVoteBlock(s.store.AllBlocks, votes.LanesOfEveryRelay(want.Seconds), want.Seconds, sums.Sealed, sums.ReadBlock); err != nil {
-		return err
+	totals, inPieces := relayvote.Totals{Seconds: want.Seconds}, lanesInPieces{shard: s, known: map[uint64]bool{}}
+	wantedApart := inPieces.has
+	if want.Named {
+		wantedApart = func(uint64) (bool, error) { return true, nil }
 	}
-	evidence.ForOneRelay = sums.ForOneRelay
-	plain := map[uint64]bool{}
-	for key := range sums.All() {
-		if key.Late {
-			plain[key.Lane] = false
+	for _, page := range votes.PagesOver(want.Seconds) {
+		sealed, err := s.sealedTotalsOf(page, sums.Sealed)
+		if err != nil {
+			return err
+		}
+		if err := sums.AddSealed(sealed, &totals, wantedApart); err != nil {
+			return err
 		}
 	}
-	totals := relayvote.Totals{Seconds: want.Seconds}
+	evidence.ForOneRelay = sums.ForOneRelay
+	for key := range sums.All() {
+		if key.Late {
+			inPieces.known[key.Lane] = true
+		}
+	}
 	for key, tally := range sums.All() {
 		if want.Named && tally.MostlyTroubled() {
 			var named relayvote.Evidence
@@ -31,16 +40,11 @@ func (s *Shard) readTotals(evidence *relayvote.Evidence, want relayvote.Want) er
 			}
 			evidence.Merge(&relayvote.Evidence{Names: named.Names, Watermark: evidence.Watermark})
 		}
-		isPlain, known := plain[key.Lane]
-		if !known {
-			owner, err := s.ownerOf(key.Lane)
-			if err != nil {
-				return err
-			}
-			isPlain = owner.erasedUntil == 0 && !owner.partOfRoom
-			plain[key.Lane] = isPlain
+		isPiece, err := inPieces.has(key.Lane)
+		if err != nil {
+			return err
 		}
-		if isPlain {
+		if !isPiece {
 			totals.AddRoom(relayvote.TotalID(key.Relay), tally)
 		} else if err := s.addPiece(evidence, key, tally); err != nil {
 			return err
@@ -48,6 +52,25 @@ func (s *Shard) readTotals(evidence *relayvote.Evidence, want relayvote.Want) er
 	}
 	evidence.Tallies = append(evidence.Tallies, totals.Tallies()...)
 	return nil
+}
+
+// lanesInPieces remembers, for one question, which lanes are not all of a room that is still there.
+type lanesInPieces struct {
+	shard *Shard
+	known map[uint64]bool
+}
+
+func (l lanesInPieces) has(lane uint64) (bool, error) {
+	isPiece, known := l.known[lane]
+	if !known {
+		owner, err := l.shard.ownerOf(lane)
+		if err != nil {
+			return false, err
+		}
+		isPiece = owner.erasedUntil != 0 || owner.partOfRoom
+		l.known[lane] = isPiece
+	}
+	return isPiece, nil
 }
 
 // addPiece gives the erased lanes of one room the same id, so that the totals as they first stood can be worked out.

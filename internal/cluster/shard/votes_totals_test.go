@@ -2,6 +2,7 @@ package shard_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -65,9 +66,7 @@ func TestTotalsAreThoseOfDiagnoseAndKeepWhatAFinalControlRead(t *testing.T) {
 		if late := only(controlOf("new").Tallies, isLate); len(late) != 1 {
 			t.Errorf("%s: nobody has asked about the new relay, so only the session on r0 is late for its control, but got %v", when, late)
 		}
-		v.shard.WantSeal()
-		v.runTo(v.now + 500)
-		v.shard.WaitForSeal()
+		v.seal(v.now + 500)
 	}
 }
 
@@ -127,21 +126,62 @@ func TestErasedRoomsOfSeveralLanesLeaveTheTotalsAsTheyFirstStood(t *testing.T) {
 	}
 }
 
-// At the peak, each of 24 shards has about this many rooms on 300 relays.
-func BenchmarkTotals(b *testing.B) {
-	const rooms, relays, seconds = 2000, 300, 45
-	v := newVoting(vfs.NewMem(), command.Settings{ClusterVersion: placement.LatestClusterVersion})
+// Totals that were kept must follow seals, stragglers whose rooms are partly sealed, and questions on parts of a page.
+func TestKeptTotalsAreThoseOfDiagnoseAsReportsComeAndAreSealed(t *testing.T) {
+	const people, seconds = 24, 70
+	v, recorded := newVoting(vfs.NewMem(), command.Settings{ClusterVersion: placement.LatestClusterVersion}), offline.New(offline.Options{})
 	defer func() { must(0, v.shard.Close()) }()
 	v.runTo(start + seconds*1000)
-	for room := range rooms {
-		at := v.join(fmt.Sprint("room-", room), "s")
-		for seq := range int64(seconds) {
-			v.do(reports(at, heard(seq, fmt.Sprint("r", room%relays), 0)))
+	dice := rand.New(rand.NewPCG(63, 1))
+	var sends []func()
+	for person := range people {
+		room, session, relay := fmt.Sprint("room-", person%8), fmt.Sprint("s-", person), fmt.Sprint("r", dice.IntN(3))
+		at, seq := v.join(room, session), int64(0)
+		sends = append(sends, func() {
+			for next := min(seconds, seq+dice.Int64N(30)); seq < next; seq++ {
+				r := heard(seq, relay, 20*(dice.IntN(5)/4))
+				v.do(reports(at, r))
+				must(0, recorded.AddReport(room, session, r))
+			}
+		})
+	}
+	for step := range 150 {
+		sends[dice.IntN(people)]()
+		if step%25 == 12 {
+			v.seal(v.now + 500)
+		}
+		first := start/1000 + dice.Int64N(seconds)
+		wants := []relayvote.Want{{Relay: relayvote.AllRelays, Seconds: relayvote.Seconds{First: first, Next: first + dice.Int64N(seconds)}}}
+		got := must(v.shard.Votes(&shard.VotesQuestion{Wants: wants, FoundingShards: 1})).Evidence[0].Tallies
+		want := must(recorded.Votes(t.Context(), &query.VotesQuestion{Wants: wants})).Evidence[0].Tallies
+		if got, want := relayvote.AddUp(got, wants[0].Seconds), relayvote.AddUp(want, wants[0].Seconds); !reflect.DeepEqual(got, want) {
+			t.Fatalf("at step %d, the totals of %v are %v, and those of diagnose %v", step, wants[0].Seconds, got, want)
 		}
 	}
-	want := relayvote.Want{Relay: relayvote.AllRelays, About: "r0", Seconds: relayvote.Seconds{First: start / 1000, Next: start/1000 + seconds}}
-	for b.Loop() {
-		must(v.shard.Votes(&shard.VotesQuestion{Wants: []relayvote.Want{want}, FoundingShards: 1}))
+}
+
+// At the peak, each of 24 shards has about this many rooms on 300 relays. The monitor reads 90 s at a time.
+func BenchmarkTotals(b *testing.B) {
+	const rooms, relays, seconds, stragglers = 2000, 300, 90, 100
+	for _, kind := range []string{"in memory", "sealed"} {
+		b.Run(kind, func(b *testing.B) {
+			v := newVoting(vfs.NewMem(), command.Settings{ClusterVersion: placement.LatestClusterVersion})
+			defer func() { must(0, v.shard.Close()) }()
+			v.runTo(start + seconds*1000)
+			for room := range rooms {
+				if kind == "sealed" && room == rooms-stragglers {
+					v.seal(v.now + 500)
+				}
+				at := v.join(fmt.Sprint("room-", room), "s")
+				for seq := range int64(seconds) {
+					v.do(reports(at, heard(seq, fmt.Sprint("r", room%relays), 0)))
+				}
+			}
+			want := relayvote.Want{Relay: relayvote.AllRelays, About: "r0", Seconds: relayvote.Seconds{First: start / 1000, Next: start/1000 + seconds}}
+			for b.Loop() {
+				must(v.shard.Votes(&shard.VotesQuestion{Wants: []relayvote.Want{want}, FoundingShards: 1}))
+			}
+		})
 	}
 }
 

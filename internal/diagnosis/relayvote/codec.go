@@ -35,7 +35,10 @@ func ReadTally(in *varint.Reader, spare []Counts) Tally {
 	first := in.UpTo(math.MaxInt64 / 2000)
 	head := in.UpTo(int64(len(in.Rest()))<<2 | 3) // a second takes at least a byte
 	t := Tally{First: first, Counts: slices.Grow(spare[:0], int(head>>2))[:head>>2], Late: head&1 != 0, Erased: head&2 != 0}
-	for i := range t.Counts {
+	for i := 0; i < len(t.Counts); i++ {
+		if i += readPlain(in, t.Counts[i:]); i == len(t.Counts) {
+			break
+		}
 		fine := in.Uint()
 		t.Counts[i] = Counts{Fine: uint32(fine >> 1)}
 		if fine&1 != 0 {
@@ -43,6 +46,16 @@ func ReadTally(in *varint.Reader, spare []Counts) Tally {
 		}
 	}
 	return t
+}
+
+// readPlain reads seconds for as long as each has only fine reports and takes one byte, as nearly all do. It returns their number.
+func readPlain(in *varint.Reader, counts []Counts) (read int) {
+	const longOrTroubled = 0x80 | 1
+	for rest := in.Rest(); read < min(len(counts), len(rest)) && rest[read]&longOrTroubled == 0; read++ {
+		counts[read] = Counts{Fine: uint32(rest[read] >> 1)}
+	}
+	in.Take(read)
+	return read
 }
 
 // Tallies travel in that form, as CBOR would spell out each count.

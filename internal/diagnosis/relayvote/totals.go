@@ -76,6 +76,27 @@ func (ts *Totals) AddRoom(total RoomID, room Tally) {
 	}
 }
 
+// RemoveRoom takes out a room that has been added, here or to a total that AddTotal was given.
+func (ts *Totals) RemoveRoom(total RoomID, room Tally) {
+	room = room.Within(ts.Seconds)
+	if len(room.Counts) == 0 {
+		return
+	}
+	sums := ts.sumsFrom(total, room.First)
+	for i, counts := range room.Counts {
+		for kind, share := range shareOf(counts) {
+			sums[i][kind] -= share
+		}
+	}
+}
+
+// AddTotal adds the total of other rooms.
+func (ts *Totals) AddTotal(total Tally) {
+	if total = total.Within(ts.Seconds); len(total.Counts) > 0 {
+		AddCounts(ts.sumsFrom(total.Room, total.First), total.Counts)
+	}
+}
+
 // sumsFrom returns a total's counts from a second on.
 func (ts *Totals) sumsFrom(id RoomID, first int64) []Counts {
 	sums := ts.byID[id]
@@ -119,7 +140,7 @@ func AddUp(tallies []Tally, seconds Seconds) []Tally {
 	var pieces []Tally
 	for _, t := range AppendWithin(nil, seconds, tallies...) {
 		if t.Room.IsTotal() {
-			AddCounts(totals.sumsFrom(t.Room, t.First), t.Counts)
+			totals.AddTotal(t)
 		} else {
 			pieces = append(pieces, t)
 		}

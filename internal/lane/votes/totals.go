@@ -8,8 +8,8 @@ import (
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 )
 
-// LaneSums is what each lane counted on each relay in some seconds, as the control of one relay reads it.
-// That is all of a shard's votes, so they are added up in one array, which is used again.
+// LaneSums is what lanes counted on each relay in some seconds, as the control of one relay reads it.
+// That can be all of a shard's votes, so they are added up in one array, which is used again.
 type LaneSums struct {
 	// ForOneRelay says that the control of another relay may find other votes late.
 	ForOneRelay bool
@@ -35,9 +35,14 @@ var spareSums = sync.Pool{New: func() any { return &LaneSums{places: map[SumKey]
 
 // SumLanes adds up what the book holds in memory of the totals that are wanted. The caller must release the result.
 func (b *Book) SumLanes(want relayvote.Want) *LaneSums {
-	sums := spareSums.Get().(*LaneSums)
-	sums.seconds, sums.start = want.Seconds, b.StartOf(want.About)
+	sums := newSums(want.Seconds, b.StartOf(want.About))
 	sums.Sealed = b.eachPage(want.Seconds, sums.add)
+	return sums
+}
+
+func newSums(seconds relayvote.Seconds, start int64) *LaneSums {
+	sums := spareSums.Get().(*LaneSums)
+	sums.seconds, sums.start = seconds, start
 	return sums
 }
 
@@ -47,9 +52,6 @@ func (s *LaneSums) Release() {
 	*s = LaneSums{places: s.places, keys: s.keys[:0], counts: s.counts[:0]}
 	spareSums.Put(s)
 }
-
-// ReadBlock adds what a block holds.
-func (s *LaneSums) ReadBlock(block []byte) error { return eachTally(block, anyRelay, s.add) }
 
 func (s *LaneSums) add(relay string, c Counted) {
 	t := c.InControl(s.start).Within(s.seconds)

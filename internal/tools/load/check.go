@@ -125,14 +125,16 @@ func (c *conductor) checkCoverage(ctx context.Context) error {
 		misplaced += mix.LongestStep
 	}
 	all := room.Open.Widen(misplaced, misplaced)
+	var covered int64 // A part of the sum would pass for a loss.
 	for from := all.From; from < all.To; from += coverageStep {
 		v, err := c.closed(ctx, room.Ticket(room.Stage[0], all.Intersect(world.Span{From: from, To: from + coverageStep})).Ticket)
 		if err != nil {
 			return err
 		}
-		c.result.Checks.Covered += int64(v.Coverage.Reports)
+		covered += int64(v.Coverage.Reports)
 	}
-	if c.result.Checks.Covered == 0 {
+	c.result.Checks.Covered = covered
+	if covered == 0 {
 		return fmt.Errorf("room %s has no reports", room.ID)
 	}
 	return nil
