@@ -88,7 +88,10 @@ func (s *LaneSums) AddSealed(sealed *SealedTotals, totals *relayvote.Totals, wan
 	for _, c := range sealed.behind {
 		s.add(c.relay, c.Counted)
 	}
-	hasMore := map[uint64]bool{}
+	if len(sealed.rows) == 0 {
+		return nil
+	}
+	hasMore := make(map[uint64]bool, len(s.keys))
 	for key, tally := range s.All() {
 		if len(tally.Within(sealed.seconds).Counts) > 0 {
 			hasMore[key.Lane] = true
