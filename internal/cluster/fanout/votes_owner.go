@@ -47,6 +47,11 @@ type ownedVotes struct {
 // Votes asks the owners of some relays for their votes. Package owner says why that is enough.
 func (r *Router) Votes(ctx context.Context, q *query.VotesQuestion) (*query.Votes, error) {
 	if !forOwners(q) {
+		if q.Until != 0 && readsPastTotals(q) {
+			if votes := r.votesWhileOpen(ctx, q); votes != nil {
+				return votes, nil
+			}
+		}
 		votes, err := r.votesOfAllShards(ctx, q)
 		if err == nil && q.Until != 0 {
 			r.heedWatermarks(ctx, votes.Evidence, q.Until)
