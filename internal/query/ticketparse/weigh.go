@@ -31,6 +31,8 @@ type Reading struct {
 type Readings struct {
 	person      apierr.Candidate
 	complainant *Person
+	// text is the time's message, with the names and the room marked.
+	text *message
 	// stated are those that the text points to. Only evidence can tell them apart, so without any the ticket is asked back.
 	stated []Reading
 	// guessed are the times among those that are only offered, even if they alone have an episode.
@@ -50,6 +52,8 @@ type Readings struct {
 	doubt string
 	// leftOver is a word that no reading accounts for, and that may change what the ticket means.
 	leftOver string
+	// leftOpen is a doubt that counts only if no reading has an episode.
+	leftOpen string
 	// roomAside is a word by which the trouble may have been in another room, if the person was in one then.
 	roomAside string
 	// absent says that the person was there at no time that the text points to.
@@ -188,6 +192,9 @@ func (rs *Readings) Weigh(evidence Evidence) (Reading, error) {
 		return Reading{}, err
 	}
 	found := slices.IndexFunc(likely, judged.faulty)
+	if found < 0 {
+		rs.Doubt(rs.leftOpen)
+	}
 	switch {
 	case found >= 0 && rs.onlyFit(likely, found) && !slices.Contains(rs.guessed, likely[found].Span):
 		if err := rs.contest(s, likely, likely[found]); err != nil {
