@@ -9,36 +9,47 @@ import (
 	"example.com/freezeframe/internal/query"
 )
 
-// onlyStragglersAfter so long, even the reports that clients gather have come, so that a few seconds more change little.
-const onlyStragglersAfter = 20 * time.Second
+// An incident is judged every few seconds while it is open, and its control reads minutes of totals, which add up every room
+// in the cluster. Only the last seconds of those must be the very latest. The rest comes from the pages that their owner keeps.
 
-// readsPastTotals reports whether an incident asks for totals that have nearly all their reports.
-func readsPastTotals(q *query.VotesQuestion) bool {
-	recent := time.Now().Add(-onlyStragglersAfter).Unix()
-	hasTotals := slices.ContainsFunc(q.Wants, func(w relayvote.Want) bool { return w.Relay == relayvote.AllRelays && w.Seconds.Len() > 0 })
-	needsShards := slices.ContainsFunc(q.Wants, func(w relayvote.Want) bool { return w.Named || w.Seconds.Next > recent })
-	return q.Incident && hasTotals && !needsShards
+// onlyStragglersAfter so long, even the reports that clients gather have come, so that a few seconds more change little.
+const onlyStragglersAfter = 15 * time.Second
+
+// splitTotals returns a question without the seconds of totals that only stragglers change, and the wants of those with their places.
+func splitTotals(q *query.VotesQuestion) (recent *query.VotesQuestion, past []relayvote.Want, places []int) {
+	recent = new(*q)
+	recent.Wants = slices.Clone(q.Wants)
+	border := time.Now().Add(-onlyStragglersAfter).Unix()
+	for i, want := range q.Wants {
+		want.Seconds.Next = min(want.Seconds.Next, border)
+		if want.Relay == relayvote.AllRelays && !want.Named && want.Seconds.Len() > 0 {
+			past, places = append(past, want), append(places, i)
+			recent.Wants[i].Seconds.First = want.Seconds.Next
+		}
+	}
+	return recent, past, places
 }
 
-// votesWhileOpen answers an incident's question from the owners' pages, if its watermarks show that it cannot be final yet.
-// Otherwise it returns nil. A case is judged many times while stragglers hold those back, and totals add up every room in the cluster.
+// votesWhileOpen answers an incident's question, if it has past totals and its watermarks show that it cannot be final yet.
+// Otherwise it returns nil.
 func (r *Router) votesWhileOpen(ctx context.Context, q *query.VotesQuestion) *query.Votes {
-	probe := *q
-	probe.Wants = nil
-	for _, want := range q.Wants {
-		probe.Wants = append(probe.Wants, relayvote.Want{Relay: want.Relay})
-	}
-	marks, err := r.votesOfAllShards(ctx, &probe)
-	if err != nil || marks.Gap != nil || havePassed(marks.Evidence, q.Until) {
+	recent, past, places := splitTotals(q)
+	if len(past) == 0 {
 		return nil
 	}
-	votes, err := r.Votes(ctx, &query.VotesQuestion{Wants: q.Wants, Incident: true})
-	if err != nil || votes.Gap != nil {
+	votes, err := r.votesOfAllShards(ctx, recent)
+	if err != nil || votes.Gap != nil || havePassed(votes.Evidence, q.Until) {
 		return nil
 	}
-	// They may have passed since, but the pages are older than that.
-	for i := range votes.Evidence {
-		votes.Evidence[i].Watermark = min(marks.Evidence[i].Watermark, q.Until-1)
+	paged, err := r.Votes(ctx, &query.VotesQuestion{Wants: past, Incident: true})
+	if err != nil || paged.Gap != nil {
+		return nil
 	}
+	for j, i := range places {
+		evidence := &votes.Evidence[i]
+		paged.Evidence[j].Watermark = min(evidence.Watermark, q.Until-1) // The pages may be from before it passed.
+		evidence.Merge(&paged.Evidence[j])
+	}
+	votes.Expired = max(votes.Expired, paged.Expired)
 	return votes
 }

@@ -47,7 +47,7 @@ type ownedVotes struct {
 // Votes asks the owners of some relays for their votes. Package owner says why that is enough.
 func (r *Router) Votes(ctx context.Context, q *query.VotesQuestion) (*query.Votes, error) {
 	if !forOwners(q) {
-		if q.Until != 0 && readsPastTotals(q) {
+		if q.Incident && q.Until != 0 {
 			if votes := r.votesWhileOpen(ctx, q); votes != nil {
 				return votes, nil
 			}
