@@ -32,6 +32,7 @@ Their figures cannot be measured again on the very same code.
 - [other-rooms](other-rooms.md): A small room's ticket uses the evidence of other rooms on its relay. *Partly superseded by [owners-of-votes](owners-of-votes.md).*
 - [echo](echo.md): A control reads the timing of the trouble on other relays. *Superseded by [weighing-causes](weighing-causes.md).*
 - [controls](controls.md): A control tells a provider's fault from a relay's. *Partly superseded by [weighing-causes](weighing-causes.md), [timing](timing.md), [cohorts](cohorts.md) and [owners-of-votes](owners-of-votes.md).*
+- [kept-totals](kept-totals.md): What the totals of all relays cost at the peak, and who asks for them.
 - [cohorts](cohorts.md): Tags show which provider, release or country shared a fault. *Partly superseded by [timing](timing.md).*
 - [timing](timing.md): When a fault began, and how far it reached, decide what counts cannot.
 - [two-faults-in-phases](two-faults-in-phases.md): An episode with two faults is cut into phases.
@@ -206,6 +207,7 @@ Their figures cannot be measured again on the very same code.
 - [runs-of-1.0.0](runs-of-1.0.0.md): The measured runs of 1.0.0. *Partly superseded by [performance](../docs/performance.md).*
 - [large-runs](large-runs.md): The runs of 2.0.0 on many machines.
 - [many-machines](many-machines.md): The runs of 4.0.0 on many machines.
+- [many-machines-5](many-machines-5.md): The runs of 5.0.0 on many machines.
 - [cost-of-right-answers](cost-of-right-answers.md): What the controls and the gateways' clocks cost in CPU. *Partly superseded by [owners-of-votes](owners-of-votes.md) and [a-third-of-the-cpu](a-third-of-the-cpu.md).*
 - [a-third-of-the-cpu](a-third-of-the-cpu.md): How near 4.0.0 came to a third of 3.1.0's CPU.
 - [runs-of-3](runs-of-3.md): Overload, tickets by shape, JSON and churn, as measured up to 3.1.0.

@@ -7,3 +7,39 @@ Machines are borrowed only for a question that one machine of 32 cores cannot an
 One machine cannot say. [The one try](where-the-time-goes.md) gave the nodes 18 cores, and the load then ran 1.3 s late on the other 14. The target gives the servers 24.
 
 The smallest cluster that answers it has the three servers and four generators of 8 cores. The connections are packed, as this network cannot carry one for each participant. One run has the standard mix and no fault, one loses a machine's power, and one has the wide mix around the storm.
+
+### The answer was no
+
+The code was `d1b420a2`. Each run was made once, and neither compared digests. The two further runs were not made, since the first had already failed.
+
+```sh
+freezeframe bench --storm --participants 1500000 --pack 100 --ramp 90s --slice 10s --seed 6301 --check-reports 0 --part i/4 ...
+```
+
+| | a node and two edges on each machine | the edges beside the load, and each node held to 5 cores |
+| --- | --- | --- |
+| right at once | 1% | 8% |
+| calls with no verdict | 98% | 92% |
+| wrong | none | none |
+| times that reports were refused | 5.5 million | 6,834 |
+| reports acknowledged by the end | 97% | all 490 million |
+| cores of the nodes | 3 to 4 each | 2.8 each at first, and 4.4 in the storm |
+| elections | 23 | none |
+
+The first column has three of the load's four parts, because I deleted the fourth's files before I saw that they had not been fetched.
+There the test network was a limit: its tunnels and the kernel's work for them took about 2.5 of each machine's 8 cores, and one host kept a fifth of its machine's time. The second layout keeps the clients' packets off the network. Its 5 cores leave 3 for the edges, which [need 2.5](../docs/performance.md#sizing) with a connection for each participant.
+
+The second limit was ours. Ten tickets a second were answered, on 13 cores:
+
+| share of the nodes' CPU | |
+| --- | --- |
+| applying and sealing reports | 35% |
+| [adding up the totals of all relays](kept-totals.md), mostly for the monitor | 22% |
+| the lanes' answers | 12% |
+| searches for cohorts | 5% |
+| judging tickets | 4% |
+
+An answer took 0.9 s while a tenth of the cores were idle, so tickets waited for places and not only for cores. Each was asked nine times.
+
+The benchmark also said that 21 million reports were missing from the keynote's coverage. They were not: its check had run out of time halfway, and counted the half. Asked by hand, the cluster covered exactly the 48,814,203 that it had acknowledged.
+In the first run, leaders logged nine times that a follower had lost entries, and stood for election again, though no node had lost any.
