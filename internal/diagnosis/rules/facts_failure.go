@@ -388,8 +388,7 @@ func (f *facts) singledOutBeside(from string, counts func(relay string, there vo
 		}
 		// If most of the rest were hit for a part of the time, a fault of the sender's reached them all, and singled nobody out.
 		restSpared := there.spared > partly
-		severalHit := there.hit >= episode.Several && there.atLeast(2*privatePercent)
-		if relay != f.found.Culprit && severalHit && restSpared && f.keptStepBeyondChance(outcomes) && counts(relay, there) {
+		if relay != f.found.Culprit && restSpared && f.moreThanPrivate(from, there, f.found.Culprit) && f.keptStepBeyondChance(outcomes) && counts(relay, there) {
 			return true
 		}
 	}

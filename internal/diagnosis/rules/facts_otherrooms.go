@@ -51,7 +51,7 @@ func (f *facts) settles(relay string) bool {
 func (f *facts) lostOffItsWay(relay string) bool {
 	lost := func(from string) bool {
 		home := f.statsOf(from).Relay
-		return home != relay && home != "" && f.frozeTogether(from, on(home)).crowd()
+		return home != relay && home != "" && f.crowdFrozeTogether(from, home) && f.frozeTogether(from, on(home)).crowd()
 	}
 	return f.anyOther(lost) || lost(f.From) && lostOtherRelaysSenders(f)
 }

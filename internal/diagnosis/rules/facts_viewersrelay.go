@@ -82,7 +82,7 @@ func neighboursHit(f *facts) bool {
 	peers, elsewhere := f.peers(), f.elsewhere()
 	background := privatePercent + 2*stat.Percent(elsewhere.hit, elsewhere.hit+elsewhere.spared)
 	// A panel has hardly anybody of one office, and three of its few dozen on a relay are often in trouble by chance.
-	byChance := f.further.ofPanel != nil && f.further.ofPanel() && peers.hit < crowd
+	byChance := f.onPanel() && peers.hit < crowd
 	return f.turnout(f.Link.Relay).Affected > 0 && peers.atLeast(background) && !byChance
 }
 

@@ -94,7 +94,7 @@ func partOfSendersRelayFailed(f *facts) bool {
 	return f.anyOther(func(from string) bool {
 		// A camera that comes back on freezes its viewers on every relay, so here all who froze count.
 		here := f.frozeTogether(from, on(home))
-		return here.hit >= crowd && here.atLeast(episode.SpikePercent) && f.frozeTogether(from, beside(home)).cleared() && (!here.atLeast(wholePercent) || !wayInWorked)
+		return f.crowdFrozeTogether(from, home) && here.atLeast(episode.SpikePercent) && f.frozeTogether(from, beside(home)).cleared() && (!here.atLeast(wholePercent) || !wayInWorked)
 	})
 }
 
@@ -178,7 +178,7 @@ func crowdLostOneSender(f *facts) bool {
 	lost := func(from string) bool {
 		fates := f.fates(from, on(f.Link.Relay))
 		here := votes{fates[window.Together], fates[window.Clean]}
-		return here.hit >= crowd && here.atLeast(wholePercent) && f.concurrent(from) != nil && f.count(from, beside(f.Link.Relay)).cleared()
+		return f.crowdFrozeTogether(from, f.Link.Relay) && here.atLeast(wholePercent) && f.concurrent(from) != nil && f.count(from, beside(f.Link.Relay)).cleared()
 	}
 	return lost(f.From) || f.anyOther(lost)
 }

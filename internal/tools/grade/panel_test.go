@@ -36,6 +36,7 @@ type withPanelFrom struct {
 	*offline.Rooms
 	audience       int
 	readOtherRooms atomic.Bool
+	askedPanel     atomic.Bool
 }
 
 func (w *withPanelFrom) PanelFrom() (audience int, ready bool) { return w.audience, true }
@@ -48,12 +49,18 @@ func (w *withPanelFrom) Votes(ctx context.Context, q *query.VotesQuestion) (*que
 // Open leaves no verdict final, which spares each ticket the count of everybody.
 func (w *withPanelFrom) Open(ctx context.Context, id string) (query.Room, error) {
 	room, err := w.Rooms.Open(ctx, id)
-	return stillOpen{room}, err
+	return stillOpen{room, &w.askedPanel}, err
 }
 
-type stillOpen struct{ query.Room }
+type stillOpen struct {
+	query.Room
+	askedPanel *atomic.Bool
+}
 
 func (r stillOpen) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error) {
+	if q.Panel {
+		r.askedPanel.Store(true)
+	}
 	a, err := r.Room.Ask(ctx, q)
 	if err == nil {
 		a.Watermark = 1
@@ -61,18 +68,27 @@ func (r stillOpen) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, err
 	return a, err
 }
 
-// panelTally counts how the verdicts that may use a panel compare with those on everybody.
+// How a verdict that may use a panel compares with the one on everybody.
+const (
+	sameBlame      = "the same blame"
+	noWitness      = "no witness was needed"
+	everybodyAsked = "the panel was too thin, and everybody was asked"
+	// Of two blames, the better is the one that the simulator has. An inconclusive verdict is better than a wrong one.
+	panelBetter, panelWorse, neitherBetter = "another blame, and the panel's is better", "another blame, and the panel's is worse", "another blame, and neither is better"
+)
+
+// panelTally counts those outcomes, and some things besides.
 type panelTally struct {
 	t      *testing.T
+	seed   uint64
 	mu     sync.Mutex
 	counts map[string]int
-	// shown has the kinds of difference in this room of which an example has been logged.
-	shown sync.Map
 }
 
 // compare asks a ticket both ways. Its truth is worked out only if the two differ.
 func (p *panelTally) compare(r *replay, when string, ticket truth.Ticket, truthOf func() (truth.Truth, bool)) error {
 	var both [2]*verdict.Verdict
+	var askedPanel bool
 	for i, audience := range [...]int{math.MaxInt, 1000} {
 		span := clock.Span{From: ticket.From, To: ticket.To}
 		rooms := &withPanelFrom{Rooms: r.Rooms, audience: audience}
@@ -80,30 +96,31 @@ func (p *panelTally) compare(r *replay, when string, ticket truth.Ticket, truthO
 		if err != nil {
 			return err
 		}
-		both[i] = v
+		both[i], askedPanel = v, rooms.askedPanel.Load()
 		if rooms.readOtherRooms.Load() {
-			p.count(when + ", besides: other rooms were read by " + [...]string{"everybody's", "the panel's"}[i])
+			p.count("besides: other rooms were read by " + [...]string{"everybody's", "the panel's"}[i])
 		}
 	}
 	everybody, panel := both[0], both[1]
-	outcome := "the same"
+	outcome := sameBlame
 	switch {
 	case panel.Panel == 0 && panel.Digest != everybody.Digest:
 		return fmt.Errorf("%+v has another digest, and no panel", ticket)
-	case panel.Panel == 0 && panel.Compared > 100:
-		outcome = "everybody was asked"
+	case panel.Panel == 0 && askedPanel:
+		outcome = everybodyAsked
 	case panel.Panel == 0:
-		outcome = "no witness was needed"
+		outcome = noWitness
 	case panel.Blame != everybody.Blame:
-		answer, graded := truthOf()
-		outcome = fmt.Sprintf("another blame, %s in place of %s", worth(&answer, graded, panel), worth(&answer, graded, everybody))
-		if _, shown := p.shown.LoadOrStore(everybody.Branch+panel.Branch, true); !shown {
-			p.t.Logf("%s, %s: %+v, truly %s\n\t%s: %s\n\t%s: %s", when, outcome, ticket, answer.Side, everybody.Branch, everybody.Sentence, panel.Branch, panel.Sentence)
-		}
+		answer, clear := truthOf()
+		ofPanel, ofEverybody := worthOf(&answer, panel), worthOf(&answer, everybody)
+		outcome = [...]string{panelWorse, neitherBetter, panelBetter}[1+cmp.Compare(ofPanel, ofEverybody)]
+		p.count(fmt.Sprintf("besides: %v in place of %v, on a truth that is clear: %t", ofPanel, ofEverybody, clear))
+		p.t.Logf("seed %d, %s: %s: %+v, truly %s\n\t%s: %s\n\t%s: %s",
+			p.seed, when, outcome, ticket, answer.Side, everybody.Branch, everybody.Sentence, panel.Branch, panel.Sentence)
 	case panel.Rule != everybody.Rule:
-		outcome = fmt.Sprintf("the same blame, by %s in place of %s", panel.Rule, everybody.Rule)
+		p.count("besides: the same blame by another rule")
 	}
-	p.count(when + ": " + outcome)
+	p.count(outcome)
 	return nil
 }
 
@@ -113,16 +130,31 @@ func (p *panelTally) count(outcome string) {
 	p.counts[outcome]++
 }
 
-func worth(answer *truth.Truth, graded bool, v *verdict.Verdict) string {
+func (p *panelTally) log(rooms string) {
+	for _, outcome := range slices.Sorted(maps.Keys(p.counts)) {
+		p.t.Logf("seed %d: %5d %s: %s", p.seed, p.counts[outcome], rooms, outcome)
+	}
+}
+
+// worth ranks a verdict against the simulator's blame, also where two faults cost so alike that grading would pass over it.
+type worth int
+
+func (w worth) String() string { return [...]string{"wrong", "inconclusive", "right"}[w] }
+
+const (
+	worthWrong worth = iota
+	worthInconclusive
+	worthRight
+)
+
+func worthOf(answer *truth.Truth, v *verdict.Verdict) worth {
 	switch {
 	case v.Side == verdict.Inconclusive:
-		return "inconclusive"
-	case !graded:
-		return "ungraded"
+		return worthInconclusive
 	case right(answer, v):
-		return "right"
+		return worthRight
 	}
-	return "wrong"
+	return worthWrong
 }
 
 // storm compares a real storm's tickets as they are asked, in steps of 5 s, and once all reports are in.
@@ -151,14 +183,19 @@ func (p *panelTally) storm(seed uint64) error {
 
 // wide compares the tickets on a keynote whose relays other rooms share.
 func (p *panelTally) wide(seed uint64) error {
-	const length = 150_000
-	m, err := mix.New(mix.Config{Seed: seed, Start: scenario.DefaultStart, Length: length * time.Millisecond, Seats: 11_000, Keynote: 9000, Wide: true, Relays: 6})
+	return p.mixed(mix.Config{Seed: seed, Length: 150 * time.Second, Seats: 11_000, Keynote: 9000, Relays: 6}, 400)
+}
+
+// mixed draws so many tickets from a wide mix, and compares those on its keynote.
+func (p *panelTally) mixed(config mix.Config, tickets int) error {
+	config.Start, config.Wide = scenario.DefaultStart, true
+	m, err := mix.New(config)
 	if err != nil {
 		return err
 	}
 	r := replayOf(m)
-	return cmp.Or(r.untilInParallel(math.MaxInt64), inParallel(400, func(n int) error {
-		ticket := m.Ticket(int64(n), world.Span{To: scenario.DefaultStart + length})
+	return cmp.Or(r.untilInParallel(math.MaxInt64), inParallel(tickets, func(n int) error {
+		ticket := m.Ticket(int64(n), world.Span{To: config.Start + config.Length.Milliseconds()})
 		if ticket.In() != m.Room(0) {
 			return nil
 		}
@@ -182,6 +219,21 @@ func (p *panelTally) kinds(seed uint64) error {
 	return err
 }
 
+// The relays are as large as a million's, so each has as many of the panel.
+func TestThePanelGivesEverybodysBlameOnASample(t *testing.T) {
+	t.Parallel()
+	p := &panelTally{t: t, seed: 13_300_100, counts: map[string]int{}}
+	if err := p.mixed(mix.Config{Seed: p.seed, Length: 90 * time.Second, Seats: 3300, Keynote: 3000, Relays: 2}, 200); err != nil {
+		t.Fatal(err)
+	}
+	p.log("sample")
+	const leastCompared = 50
+	differing := p.counts[panelWorse] + p.counts[neitherBetter] + p.counts[panelBetter]
+	if p.counts[sameBlame] < leastCompared || differing+p.counts[everybodyAsked] > 0 {
+		t.Errorf("want %d or more tickets on the panel, all with everybody's blame, and got %v", leastCompared, p.counts)
+	}
+}
+
 // TestThePanelGivesEverybodysBlame prints the figures of journal/panel.md, if it is given -panel-seeds.
 // It fails only if a verdict without a panel differs from everybody's.
 func TestThePanelGivesEverybodysBlame(t *testing.T) {
@@ -191,13 +243,11 @@ func TestThePanelGivesEverybodysBlame(t *testing.T) {
 	rooms := map[string]func(*panelTally, uint64) error{"storm": (*panelTally).storm, "wide": (*panelTally).wide, "kinds": (*panelTally).kinds}
 	for seed := *panelSeed; seed < *panelSeed+*panelSeeds; seed++ {
 		for name := range strings.FieldsSeq(*panelRooms) {
-			p := &panelTally{t: t, counts: map[string]int{}}
+			p := &panelTally{t: t, seed: seed, counts: map[string]int{}}
 			if err := rooms[name](p, seed); err != nil {
 				t.Fatalf("%s, seed %d: %v", name, seed, err)
 			}
-			for _, outcome := range slices.Sorted(maps.Keys(p.counts)) {
-				t.Logf("seed %d: %5d %s", seed, p.counts[outcome], outcome)
-			}
+			p.log(name)
 		}
 	}
 }
