@@ -1,6 +1,9 @@
 package rules
 
-import "example.com/freezeframe/internal/diagnosis/episode"
+import (
+	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/lane/window"
+)
 
 // A count that tells among dozens of witnesses is reached by chance among thousands. And a share that tells of a whole relay is reached
 // by chance in the panel of one of hundreds. These facts allow for both, so that a panel and the whole room read one fault alike.
@@ -18,11 +21,21 @@ func (f *facts) onPanel() bool { return f.further.ofPanel != nil && f.further.of
 // crowdFrozeTogether reports whether more of a relay's viewers lost a sender from the episode's first second on than share a link.
 // They must be a fair share of all on it. After an earlier fault few are either that or clean, and any handful would pass for most.
 func (f *facts) crowdFrozeTogether(from, relay string) bool {
-	hit, all := f.frozeTogether(from, on(relay)).hit, 0
-	for _, n := range (discount{}).sum(f.outcomes.of(from, on(relay)), on(relay)) {
+	hit := f.frozeTogether(from, on(relay)).hit
+	return hit >= crowd && 100*hit >= crowdSharePercent*witnessesIn(f.outcomes.of(from, on(relay)))
+}
+
+// severalSpared reports whether more of a relay's witnesses lost nothing than lie or are lucky.
+func severalSpared(there []window.Outcome) bool {
+	spared := discount{}.sum(there, anywhere)[window.Clean]
+	return spared >= episode.Several && 100*spared >= privatePercent*witnessesIn(there)
+}
+
+func witnessesIn(outcomes []window.Outcome) (all int) {
+	for _, n := range (discount{}).sum(outcomes, anywhere) {
 		all += n
 	}
-	return hit >= crowd && votes{hit, all - hit}.atLeast(crowdSharePercent)
+	return all
 }
 
 // moreThanPrivate reports whether more on some relay lost a sender together than have trouble of their own.

@@ -71,3 +71,12 @@ func TestChanceSinglesNobodyOutInAPanelOfManyRelays(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLuckyFewOfALargeRelayWereNotSpared(t *testing.T) {
+	if there := fared("home", 150, 1500, 19); severalSpared([]window.Outcome{there}) {
+		t.Errorf("several were spared of %+v", there)
+	}
+	if there := fared("home", 5, 30, 3); !severalSpared([]window.Outcome{there}) {
+		t.Errorf("too few were spared of %+v", there)
+	}
+}
