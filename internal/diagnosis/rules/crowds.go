@@ -18,33 +18,33 @@ const (
 // onPanel reports whether the witnesses are only a panel of the audience.
 func (f *facts) onPanel() bool { return f.further.ofPanel != nil && f.further.ofPanel() }
 
-// crowdFrozeTogether reports whether more of a relay's viewers lost a sender from the episode's first second on than share a link.
-// They must be a fair share of all on it. After an earlier fault few are either that or clean, and any handful would pass for most.
-func (f *facts) crowdFrozeTogether(from, relay string) bool {
-	hit := f.frozeTogether(from, on(relay)).hit
-	return hit >= crowd && 100*hit >= crowdSharePercent*witnessesIn(f.outcomes.of(from, on(relay)))
-}
-
-// severalSpared reports whether more of a relay's witnesses lost nothing than lie or are lucky.
-func severalSpared(there []window.Outcome) bool {
-	spared := discount{}.sum(there, anywhere)[window.Clean]
-	return spared >= episode.Several && 100*spared >= privatePercent*witnessesIn(there)
-}
-
-func witnessesIn(outcomes []window.Outcome) (all int) {
-	for _, n := range (discount{}).sum(outcomes, anywhere) {
-		all += n
+// frozeAmongAll counts those who lost a sender from the episode's first second on, against all other witnesses.
+// Beside another fault few are either that or clean, so that among thousands any handful could outnumber the clean.
+func (f *facts) frozeAmongAll(from string, among filter) (v votes) {
+	for fate, n := range (discount{}).sum(f.outcomes.of(from, among), among) {
+		if window.Class(fate) == window.Together {
+			v.hit += n
+		} else {
+			v.spared += n
+		}
 	}
-	return all
+	return v
 }
 
-// moreThanPrivate reports whether more on some relay lost a sender together than have trouble of their own.
+// crowdFrozeTogether reports whether more of a relay's viewers lost a sender together than share a link, and a fair share of all on it.
+func (f *facts) crowdFrozeTogether(from, relay string) bool {
+	there := f.frozeAmongAll(from, on(relay))
+	return there.hit >= crowd && there.atLeast(crowdSharePercent)
+}
+
+// moreThanPrivate reports whether more on a relay lost a sender together than have trouble of their own.
 // In a panel that must be beyond chance there, or else hold of all relays beside the one that is in question.
-func (f *facts) moreThanPrivate(from string, there votes, inQuestion string) bool {
+func (f *facts) moreThanPrivate(from, relay, inQuestion string) bool {
+	there := f.frozeAmongAll(from, on(relay))
 	if there.hit < episode.Several || !there.atLeast(2*privatePercent) {
 		return false
 	}
-	return !f.onPanel() || there.beyondChance() || f.frozeTogether(from, beside(inQuestion)).atLeast(2*privatePercent)
+	return !f.onPanel() || there.beyondChance() || f.frozeAmongAll(from, beside(inQuestion)).atLeast(2*privatePercent)
 }
 
 // beyondChance reports whether so many are hardly ever hit in a sample of people of whom privatePercent are.

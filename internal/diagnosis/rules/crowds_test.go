@@ -72,11 +72,9 @@ func TestChanceSinglesNobodyOutInAPanelOfManyRelays(t *testing.T) {
 	}
 }
 
-func TestTheLuckyFewOfALargeRelayWereNotSpared(t *testing.T) {
-	if there := fared("home", 150, 1500, 19); severalSpared([]window.Outcome{there}) {
-		t.Errorf("several were spared of %+v", there)
-	}
-	if there := fared("home", 5, 30, 3); !severalSpared([]window.Outcome{there}) {
-		t.Errorf("too few were spared of %+v", there)
+func TestAHandfulIsNotSingledOutWhereMostHadAnotherFault(t *testing.T) {
+	f := factsAmong([]window.Outcome{fared("home", 45, 900, 130), fared("other", 300, 100, 700)}, false)
+	if f.moreThanPrivate("guest", "home", "") || !f.moreThanPrivate("guest", "other", "") {
+		t.Error("want only the other relay's people singled out")
 	}
 }

@@ -388,7 +388,7 @@ func (f *facts) singledOutBeside(from string, counts func(relay string, there vo
 		}
 		// If most of the rest were hit for a part of the time, a fault of the sender's reached them all, and singled nobody out.
 		restSpared := there.spared > partly
-		if relay != f.found.Culprit && restSpared && f.moreThanPrivate(from, there, f.found.Culprit) && f.keptStepBeyondChance(outcomes) && counts(relay, there) {
+		if relay != f.found.Culprit && restSpared && f.moreThanPrivate(from, relay, f.found.Culprit) && f.keptStepBeyondChance(outcomes) && counts(relay, there) {
 			return true
 		}
 	}

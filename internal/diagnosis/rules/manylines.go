@@ -61,7 +61,7 @@ func (f *facts) roomAcquits(relay string) bool {
 	var elsewhere int
 	for outcomes := range s.byRelay {
 		there := f.frozeTogether(f.From, on(outcomes[0].Relay))
-		singledOut := severalSpared(outcomes) && !there.atLeast(100-2*privatePercent) && f.moreThanPrivate(f.From, there, relay)
+		singledOut := there.spared >= episode.Several && !there.atLeast(100-2*privatePercent) && f.moreThanPrivate(f.From, outcomes[0].Relay, relay)
 		switch {
 		case !singledOut || outcomes[0].Relay == "" || !f.keptStepBeyondChance(outcomes):
 		case outcomes[0].Relay == relay:

@@ -36,7 +36,7 @@ type withPanelFrom struct {
 	*offline.Rooms
 	audience       int
 	readOtherRooms atomic.Bool
-	askedPanel     atomic.Bool
+	probedPanel    atomic.Bool
 }
 
 func (w *withPanelFrom) PanelFrom() (audience int, ready bool) { return w.audience, true }
@@ -49,17 +49,17 @@ func (w *withPanelFrom) Votes(ctx context.Context, q *query.VotesQuestion) (*que
 // Open leaves no verdict final, which spares each ticket the count of everybody.
 func (w *withPanelFrom) Open(ctx context.Context, id string) (query.Room, error) {
 	room, err := w.Rooms.Open(ctx, id)
-	return stillOpen{room, &w.askedPanel}, err
+	return stillOpen{room, &w.probedPanel}, err
 }
 
 type stillOpen struct {
 	query.Room
-	askedPanel *atomic.Bool
+	probedPanel *atomic.Bool
 }
 
 func (r stillOpen) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error) {
-	if q.Panel {
-		r.askedPanel.Store(true)
+	if q.Panel && q.Windows != nil && len(q.Windows.Probes) > 0 {
+		r.probedPanel.Store(true)
 	}
 	a, err := r.Room.Ask(ctx, q)
 	if err == nil {
@@ -88,7 +88,7 @@ type panelTally struct {
 // compare asks a ticket both ways. Its truth is worked out only if the two differ.
 func (p *panelTally) compare(r *replay, when string, ticket truth.Ticket, truthOf func() (truth.Truth, bool)) error {
 	var both [2]*verdict.Verdict
-	var askedPanel bool
+	var probedPanel bool
 	for i, audience := range [...]int{math.MaxInt, 1000} {
 		span := clock.Span{From: ticket.From, To: ticket.To}
 		rooms := &withPanelFrom{Rooms: r.Rooms, audience: audience}
@@ -96,7 +96,7 @@ func (p *panelTally) compare(r *replay, when string, ticket truth.Ticket, truthO
 		if err != nil {
 			return err
 		}
-		both[i], askedPanel = v, rooms.askedPanel.Load()
+		both[i], probedPanel = v, rooms.probedPanel.Load()
 		if rooms.readOtherRooms.Load() {
 			p.count("besides: other rooms were read by " + [...]string{"everybody's", "the panel's"}[i])
 		}
@@ -106,7 +106,7 @@ func (p *panelTally) compare(r *replay, when string, ticket truth.Ticket, truthO
 	switch {
 	case panel.Panel == 0 && panel.Digest != everybody.Digest:
 		return fmt.Errorf("%+v has another digest, and no panel", ticket)
-	case panel.Panel == 0 && askedPanel:
+	case panel.Panel == 0 && probedPanel:
 		outcome = everybodyAsked
 	case panel.Panel == 0:
 		outcome = noWitness
