@@ -8,12 +8,19 @@ import (
 	"example.com/freezeframe/internal/lane/window"
 )
 
+// plainVotes weighs witnesses without the episode's nature.
+type plainVotes struct{ fromViewer }
+
+func (plainVotes) weigh(_ *facts, fates [window.Classes]int) votes {
+	return votes{fates[window.Together], fates[window.Clean]}
+}
+
 // factsAmong returns those of a viewer on the relay "home", where the host is too, given how the others took in a guest.
 func factsAmong(ofGuest []window.Outcome, onPanel bool) *facts {
 	e := &episode.Episode{From: "host", Link: episode.Link{Relay: "home"}}
 	guest := &senderOutcomes{each: ofGuest}
 	f := &facts{
-		Episode: e, vantage: fromViewer{}, others: []string{"guest"}, onSendersRelay: []string{},
+		Episode: e, vantage: plainVotes{}, others: []string{"guest"}, onSendersRelay: []string{},
 		outcomes:  &outcomes{bySender: map[string]*senderOutcomes{"guest": guest}},
 		relations: relations{list: []relation{{from: "host"}, {from: "guest", outcomes: guest, concurrent: e}}, places: map[string]int{"host": 0, "guest": 1}},
 		further:   &furtherEvidence{ofPanel: func() bool { return onPanel }},
