@@ -13,6 +13,8 @@ const (
 	crowdSharePercent = 15
 	// Chance puts a relay's panel strayingDeviations over the private share in under one of a thousand.
 	strayingDeviations = 4
+	// Fewer will do for one relay that is named beforehand: chance gives tellingDeviations once in forty times.
+	tellingDeviations = 2
 )
 
 // onPanel reports whether the witnesses are only a panel of the audience.
@@ -44,13 +46,18 @@ func (f *facts) moreThanPrivate(from, relay, inQuestion string) bool {
 	if there.hit < episode.Several || !there.atLeast(2*privatePercent) {
 		return false
 	}
-	return !f.onPanel() || there.beyondChance() || f.frozeAmongAll(from, beside(inQuestion)).atLeast(2*privatePercent)
+	return !f.onPanel() || there.surelyOver(privatePercent, strayingDeviations) || f.frozeAmongAll(from, beside(inQuestion)).atLeast(2*privatePercent)
 }
 
-// beyondChance reports whether so many are hardly ever hit in a sample of people of whom privatePercent are.
-func (v votes) beyondChance() bool {
+// onlyJustMostOfPanel reports whether a crowd was hit by so small a margin that the whole relay's may be under crowdPercent.
+func (f *facts) onlyJustMostOfPanel(v votes) bool {
+	return f.onPanel() && f.severe() && !v.atLeast(wholePercent) && !v.surelyOver(crowdPercent, tellingDeviations)
+}
+
+// surelyOver reports whether a sample's hits are so many standard deviations over a share.
+func (v votes) surelyOver(percent, deviations int) bool {
 	// Both are in hundredths of a witness.
 	all := v.hit + v.spared
-	excess, variance := 100*v.hit-privatePercent*all, all*privatePercent*(100-privatePercent)
-	return excess > 0 && excess*excess >= strayingDeviations*strayingDeviations*variance
+	excess, variance := 100*v.hit-percent*all, all*percent*(100-percent)
+	return excess > 0 && excess*excess >= deviations*deviations*variance
 }

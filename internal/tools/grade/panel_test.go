@@ -234,6 +234,18 @@ func TestThePanelGivesEverybodysBlameOnASample(t *testing.T) {
 	}
 }
 
+// A speaker's uplink fails while their relay fails 61% of its viewers, and by chance 74% of its panel.
+func TestAPanelsLuckDoesNotConvictTheRelayOfASenderWhoseUplinkFailed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it simulates 11,000 people")
+	}
+	t.Parallel()
+	p := &panelTally{t: t, seed: 13_350_101, counts: map[string]int{}}
+	if err := p.wide(p.seed); err != nil || p.counts[panelWorse] > 0 || p.counts[sameBlame] == 0 {
+		t.Errorf("the tickets compare as %v, %v", p.counts, err)
+	}
+}
+
 // TestThePanelGivesEverybodysBlame prints the figures of journal/panel.md, if it is given -panel-seeds.
 // It fails only if a verdict without a panel differs from everybody's.
 func TestThePanelGivesEverybodysBlame(t *testing.T) {
