@@ -54,6 +54,16 @@ func (f *facts) onlyJustMostOfPanel(v votes) bool {
 	return f.onPanel() && f.severe() && !v.atLeast(wholePercent) && !v.surelyOver(crowdPercent, tellingDeviations)
 }
 
+// panelHardlyClean reports whether nearly all of a relay's panel had trouble with a sender for a part of the episode.
+// That none of them had it throughout is then luck, as the whole relay always has a few.
+func (f *facts) panelHardlyClean(from, relay string) bool {
+	if !f.onPanel() {
+		return false
+	}
+	fates := f.fates(from, on(relay))
+	return fates[window.Partly] > 0 && !votes{fates[window.Clean], fates[window.Partly]}.atLeast(crowdSharePercent)
+}
+
 // surelyOver reports whether a sample's hits are so many standard deviations over a share.
 func (v votes) surelyOver(percent, deviations int) bool {
 	// Both are in hundredths of a witness.

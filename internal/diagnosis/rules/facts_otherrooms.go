@@ -21,6 +21,9 @@ func (f *facts) otherRoomsOn(relay string) *relayvote.Finding {
 // settles reports whether the room has so many witnesses on a relay, and they agree so well, that other rooms could add nothing.
 func (f *facts) settles(relay string) bool {
 	spared := func(from string) bool {
+		if f.panelHardlyClean(from, relay) {
+			return false
+		}
 		v := f.count(from, on(relay))
 		// A few who are hit together may be the part of the relay that failed, which other rooms would show. A crowd has some in trouble at any time.
 		together := f.frozeTogether(from, on(relay))

@@ -234,15 +234,20 @@ func TestThePanelGivesEverybodysBlameOnASample(t *testing.T) {
 	}
 }
 
-// A speaker's uplink fails while their relay fails 61% of its viewers, and by chance 74% of its panel.
-func TestAPanelsLuckDoesNotConvictTheRelayOfASenderWhoseUplinkFailed(t *testing.T) {
+// In both rooms a speaker's uplink fails while their relay does.
+func TestAPanelsLuckBlamesNobody(t *testing.T) {
 	if testing.Short() {
-		t.Skip("it simulates 11,000 people")
+		t.Skip("it simulates 11,000 people twice")
 	}
 	t.Parallel()
-	p := &panelTally{t: t, seed: 13_350_101, counts: map[string]int{}}
-	if err := p.wide(p.seed); err != nil || p.counts[panelWorse] > 0 || p.counts[sameBlame] == 0 {
-		t.Errorf("the tickets compare as %v, %v", p.counts, err)
+	for luck, seed := range map[string]uint64{
+		"the relay fails 61% of its viewers, and 74% of its panel":            13_350_101,
+		"none of its panel loses another sender for all of the uplink's time": 13_350_110,
+	} {
+		p := &panelTally{t: t, seed: seed, counts: map[string]int{}}
+		if err := p.wide(seed); err != nil || p.counts[panelWorse] > 0 || p.counts[sameBlame] == 0 {
+			t.Errorf("where %s, the tickets compare as %v, %v", luck, p.counts, err)
+		}
 	}
 }
 
