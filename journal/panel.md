@@ -33,10 +33,10 @@ The desk's upkeep grows with the room, and is paid just when the storm comes. So
 
 ## Does it give everybody's blame?
 
-The target was 99.9% of tickets, with no more wrong ones. **It gives 99.06%, so the first half is missed.** It was wrong once where everybody was right, and `inconclusive` twice where everybody was wrong.
+The target was 99.9% of tickets, with no more wrong ones. **It first gave 99.06%, and [the target is still missed](#the-differences-by-cause).** At first it was wrong once where everybody was right, and `inconclusive` twice where everybody was wrong.
 
 ```sh
-go test ./internal/tools/grade -run ThePanelGives -v -timeout 0 -panel-seed 401 -panel-seeds 40 -panel-rooms storm
+go test ./internal/tools/grade -run 'ThePanelGivesEverybodysBlame$' -v -timeout 0 -panel-seed 401 -panel-seeds 40 -panel-rooms storm
 ```
 
 Each ticket is asked twice on the same reports, with the threshold at 1,000 and with none. These are 93 seeds that nothing was tuned to, at `faff58b7`. Their relays have some 1,000 to 3,000 viewers, where a million's have 1,500.
@@ -55,6 +55,39 @@ Asking everybody for each such ticket would close the gap, but they come in a st
 
 Everybody was asked for 28 tickets. Other rooms were read for 9,752 in place of 7,329, where the prototype had 30 times as many.
 I had expected to scale several thresholds, and one was enough. Three of 47 hit by chance read as a shared link in 9 of some 5,500 tickets. It now takes seven of a panel, and 2 of the 27,203 gained one.
+
+### The differences by cause
+
+On 23 storms from seed 13,300,001, 73 of 12,639 tickets differed. I had guessed that the panel was too thin. But in 62 of them the whole room was the `inconclusive` one.
+
+| cause | tickets | whose flaw | fix |
+| --- | --- | --- | --- |
+| Beside another fault, nearly all of a relay have some trouble. Seven who "froze together" then outnumber the clean, and among 1,500 there are always seven | about 40 | everybody's | They must be 15% of all on the relay, which is seven of 47 |
+| The same handful passed for people who were singled out, as by a provider | about 20 | everybody's | They must be 10% of all on the relay |
+| Three of 35 on any one other relay read as singled out. A million has 700 relays to try | 2 | the panel's | Four standard deviations over the private share, or 10% of all other relays together |
+| An episode is cut a tick elsewhere, and two faults cost about the same | about 10 | neither's | none |
+
+For the second I first blamed the lucky few who were spared, and a limit on those changed nothing.
+The first two change verdicts without a panel, but only on relays with over 30 witnesses. `grade --seed 13360000 --final-only` gave the same sheets before and after, on 2,182 tickets in rooms of 300 and 8,860 on providers.
+
+These 50 seeds, from 13,350,001, 13,350,101 and 13,350,201, were then graded. "Better" and "worse" go by the simulator's blame, also where that is borderline, and put `inconclusive` between right and wrong.
+
+| rooms | seeds | tickets | the panel's is better | it is worse | everybody was asked |
+| --- | --- | --- | --- | --- | --- |
+| real storms | 30 | 16,250 | 18 | 8 | 1 |
+| the wide mix | 10 | 1,965 | 12 | 96 | 0 |
+| providers, shared relays and pairs | 10 | 155 | 2 | 0 | 0 |
+
+So storms have 99.84%, and all have 99.26%. In storms the panel was wrong in 4 of the differences, and everybody in 11. One in 16,250 asks everybody, which at 100,000 tickets a minute is six.
+All 108 in the wide mix are of two rooms, in which a speaker's uplink and their relay failed together. The panel named one of the two, where everybody was `inconclusive`. One unlucky panel is in all of a fault's tickets.
+
+| the panel's luck | fix |
+| --- | --- |
+| The relay failed 61% of its viewers, and 74% of its panel, which is over the two thirds that convict it | Beside a sender who lost packets, a panel must pass two thirds by two standard deviations |
+| All 41 had trouble for a part of the time and none throughout, which was taken to settle that the relay worked | Such a panel settles nothing, so other rooms are read |
+
+Both were made on those rooms, and `TestAPanelsLuckBlamesNobody` holds them. Asking everybody in such doubt was no option, as every ticket on the fault would.
+Other shares in the rules have no such margin yet, so more rooms of this kind are likely.
 
 ## What it costs
 
