@@ -4,11 +4,17 @@ import (
 	"context"
 	"slices"
 
-	"example.com/freezeframe/internal/diagnosis/relaysign"
+	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/lane/account"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/scan"
 )
 
 // Release 4.0.0 counted no vote for somebody who never reached their relay, and a cluster adds those only some time after its upgrade.
 // Without them, each such person seems to be the only one. So their verdict is not final until then. No other verdict waits.
+
+// triesMs after its first report, a session that is going to connect has done so.
+const triesMs = 8000
 
 // Upgrading is a Rooms that may lack such votes.
 type Upgrading interface {
@@ -24,10 +30,8 @@ func (d *Service) relaysLackingVotes(ctx context.Context, h *hearing) (relays []
 		return nil
 	}
 	for _, own := range h.first.Accounts.Of(h.participant) {
-		for _, row := range own.Rows {
-			if relay := row.Layout.Shape.Relay; relaysign.Unconnected(row.Layout) && h.span.Contains(row.At.End) && !slices.Contains(relays, relay) {
-				relays = append(relays, relay)
-			}
+		if relay := unreachedBy(&own); relay != "" {
+			relays = append(relays, relay)
 		}
 	}
 	if len(relays) == 0 || upgrading.LacksVotesUntil(ctx) <= max(0, h.reads().From) {
@@ -35,6 +39,19 @@ func (d *Service) relaysLackingVotes(ctx context.Context, h *hearing) (relays []
 	}
 	h.inputs.unstamped = true // no stamp shows when the wait is over
 	return relays
+}
+
+// unreachedBy returns the relay that a session had still not reached when it should have, if there is one.
+func unreachedBy(own *scan.Packed) string {
+	// Nearly all sessions have a round trip in every report, and need not be unpacked.
+	if !slices.ContainsFunc(own.Rows, func(row account.Row) bool { return row.Layout.Shape.RTT == 0 }) {
+		return ""
+	}
+	whole := account.Account{Session: own.Session, Reports: own.Rows.Unpack()}
+	if first := &whole.Reports[0]; episode.NeverConnected(&whole, clock.Instant(first.At.End+triesMs)) {
+		return first.Relay
+	}
+	return ""
 }
 
 // awaitVotes keeps some relays open, if the verdict has compared anybody with their newcomers.

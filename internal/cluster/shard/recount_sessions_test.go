@@ -100,6 +100,22 @@ func TestNoFinalLacksTheVotesThatTheUpgradeHasYetToAdd(t *testing.T) {
 	}
 }
 
+// Their own votes were counted, but not those of the others who came then.
+func TestSomebodyWhoListsTracksAndNeverConnectedWaitsForThoseVotesToo(t *testing.T) {
+	r, _, _ := savedByRelease4(t, neverConnects)
+	m := r.enter("with tracks", start-600_000, make([]bool, 6)...)
+	others := &pastRoom{opened: m.opened, hit: m.hit, at: slices.Delete(slices.Clone(m.at), 1, 2)}
+	r.deliver(others, 0, pastSeconds, func(one *report.Report) { one.Relay = "ams-1" })
+	r.deliver(&pastRoom{opened: m.opened, hit: m.hit, at: m.at[1:2]}, 0, pastSeconds, func(one *report.Report) {
+		neverConnects(one)
+		one.Received = []report.Received{{Track: "mic", From: "u-0", Kind: report.Audio, Packets: report.N(0)}}
+	})
+	r.verdictOn(t, m) // which starts the relay's watermark
+	if got := r.verdictOn(t, m); got.Status != verdict.Provisional {
+		t.Errorf("got %q", got.Sentence)
+	}
+}
+
 func TestNoOtherVerdictWaitsForTheVotesThatTheUpgradeAdds(t *testing.T) {
 	r, connected, _ := savedByRelease4(t, nil)
 	r.runTo(r.now + 400_000)
