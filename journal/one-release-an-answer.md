@@ -45,6 +45,17 @@ It now refuses the call, so the gateway asks another copy. Release 4.0.0 has the
 The checker had two gaps. It held a verdict of 4.0.0 that lacked other rooms against `diagnose` with them, and now builds its search for the gap from that release's source.
 And it held a verdict against its incident as rules 7 judged that in the end. Until then, the incident may be the one that the old `diagnose` gives.
 
+Neither gap failed any of these four runs, which each had four cores. The new oracle was tried by hand on the second's record, and gave the digests of both verdicts of 4.0.0 that had a gap and shared no relay.
+
+| seed | code | what broke |
+| --- | --- | --- |
+| 1 | before | those three posts, and 12 tickets were refused after a kill, most as overloaded |
+| 2, with a panel | all but the stopping node's fix | nothing |
+| 33 | all but the wait for votes | one ticket was refused as overloaded, while a compiler ran on the same cores |
+| 33 | with that wait, and the cores left alone during the faults | nothing |
+
+Six nodes and an edge were also rolled by hand, with a room of 1,500. No call failed, every verdict was final with one digest for each release, and the old processes' summaries never changed.
+
 ## What is left
 
 - A page, a list of all witnesses and an issued verdict cannot be passed to a node of 4.0.0, which takes only tickets from its peers.
