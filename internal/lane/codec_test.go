@@ -50,7 +50,7 @@ func TestRecordsKeepEveryField(t *testing.T) {
 			want.loose = &loose{Stamps: make([]clock.Stamp, 1)}
 			scramble(reflect.ValueOf(&want.loose.Stamps[0]).Elem(), dice)
 		}
-		want.layout, want.check, want.peakT = int64(uint16(want.layout)), 0, want.latestT()
+		want.layout, want.check, want.profile, want.peakT = int64(uint16(want.layout)), 0, 0, want.latestT()
 		written := want
 		var out coder
 		out.framed(&written, int64(seed))

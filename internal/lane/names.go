@@ -28,6 +28,9 @@ func (l *Lane) editRoster(slots []uint32, change func(*report.Session)) {
 		return
 	}
 	l.roster = l.roster.Edit(slots, change)
+	for seat := range l.sessions {
+		l.sessions[seat].profile = 0
+	}
 	l.joined = l.roster.Stay(uint32(l.Len() - 1)).JoinedAt
 	l.enrolled.replace(l.roster.Records())
 }

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"example.com/freezeframe/internal/diagnosis/cohort"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/ledger"
 	"example.com/freezeframe/internal/lane/watermark"
@@ -24,6 +25,7 @@ type session struct {
 	// gateway is the one on whose clock its allowance runs.
 	gateway watermark.Gateway
 	slot    uint32
+	profile cohort.Profile // 0 until it is needed
 	ledger  ledger.Ledger
 
 	loose              *loose

@@ -142,6 +142,7 @@ func Open(id uint32, dir string, opt Options) (*Shard, error) {
 	}
 	// Each registration reads that key. A checkpoint removes it only once it has expired, and then it counts as absent anyway.
 	s.table = table.New(store, &s.mu, tombstone.LatestPersonKey)
+	s.table.SeldomHas(tombstone.ScreenedKinds)
 	_, err = s.table.Get(countersKey, &s.counters)
 	if err == nil && s.counters.Version > stateVersion {
 		err = fmt.Errorf("shard state has version %d; this release reads version %d", s.counters.Version, stateVersion)

@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"example.com/freezeframe/internal/diagnosis/relayvote"
+	"example.com/freezeframe/internal/lib/flatmap"
 	"example.com/freezeframe/internal/lib/varint"
 	"example.com/freezeframe/report"
 )
@@ -65,15 +66,52 @@ func ParseSheet(stored []byte) (Sheet, error) {
 // Writers adds marks to sheets, which it has by their first second.
 type Writers map[int64]*writer
 
+// Profile stands for all of a session's tags. It is never 0.
+type Profile uint64
+
+// Untagged is the profile of a session that has no tags.
+const Untagged Profile = 1
+
+// ProfileOf returns the profile of some tags.
+func ProfileOf(tags report.Tags) Profile {
+	if tags == "" {
+		return Untagged
+	}
+	return max(Untagged+1, Profile(xxhash.Sum64String(string(tags))))
+}
+
+// Hashed is a mark whose maker has the hashes of its texts at hand. It needs no Tags.
+type Hashed struct {
+	Mark
+	RelayHash flatmap.Hash
+	Profile   Profile
+}
+
+func (m *Hashed) placeHash() flatmap.Hash   { return m.RelayHash.With(m.Lane) }
+func (m *Hashed) profileHash() flatmap.Hash { return flatmap.Hash(0).With(uint64(m.Profile)) }
+
 // Add takes a mark, and keeps nothing of it but its relay's name.
 func (ws Writers) Add(m *Mark) {
+	ws.AddHashed(&Hashed{*m, flatmap.HashOf(m.Relay), ProfileOf(m.Tags)}, func() report.Tags { return m.Tags })
+}
+
+// AddHashed is Add. It asks for the tags only if the mark is the first of its sheet to have them.
+func (ws Writers) AddHashed(m *Hashed, tags func() report.Tags) {
 	first := m.Second - m.Second%SheetSeconds
 	w := ws[first]
 	if w == nil {
 		w = newWriter(first)
 		ws[first] = w
 	}
-	w.add(m)
+	w.add(m, tags)
+}
+
+// Fetch asks for the memory that AddHashed will need.
+func (ws Writers) Fetch(m *Hashed) {
+	if w := ws[m.Second-m.Second%SheetSeconds]; w != nil {
+		w.placeNumbers.Fetch(m.placeHash())
+		w.profileNumbers.Fetch(m.profileHash())
+	}
 }
 
 // Sheets returns the sheets as they are now, in order of time.
@@ -88,16 +126,18 @@ type writer struct {
 	Sheet
 	relayNumbers  map[string]uint32
 	cohortNumbers map[ID]uint32
-	placeNumbers  map[[3]uint64]uint32
+	placeNumbers  flatmap.Map[placeKey, uint32]
 	// profileNumbers is keyed by a hash, so that it keeps no roster alive and the garbage collector need not scan it.
-	profileNumbers map[uint64]uint32
+	profileNumbers flatmap.Map[Profile, uint32]
+}
+
+type placeKey struct {
+	place
+	behind int64
 }
 
 func newWriter(first int64) *writer {
-	return &writer{
-		Sheet:        Sheet{First: first},
-		relayNumbers: map[string]uint32{}, cohortNumbers: map[ID]uint32{}, placeNumbers: map[[3]uint64]uint32{}, profileNumbers: map[uint64]uint32{},
-	}
+	return &writer{Sheet: Sheet{First: first}, relayNumbers: map[string]uint32{}, cohortNumbers: map[ID]uint32{}}
 }
 
 // numberOf numbers keys in the order in which they first come.
@@ -110,8 +150,24 @@ func numberOf[K comparable](numbers map[K]uint32, key K) (number uint64, added b
 	return uint64(n), !known
 }
 
-func (w *writer) add(m *Mark) {
-	place, profile := w.place(m), w.profile(m.Tags)
+// hashedNumberOf is numberOf for the keys that are too many to stay in the processor's cache.
+func hashedNumberOf[K comparable](numbers *flatmap.Map[K, uint32], hash flatmap.Hash, key *K) (number uint64, added bool) {
+	n, added := numbers.Value(hash, key)
+	if added {
+		*n = uint32(numbers.Len() - 1)
+	}
+	return uint64(*n), added
+}
+
+func (w *writer) add(m *Hashed, tags func() report.Tags) {
+	place, newPlace := hashedNumberOf(&w.placeNumbers, m.placeHash(), &placeKey{place{m.Lane, m.Relay}, m.Behind})
+	if newPlace {
+		w.listPlace(&m.Mark)
+	}
+	profile, newProfile := hashedNumberOf(&w.profileNumbers, m.profileHash(), &m.Profile)
+	if newProfile {
+		w.listProfile(tags())
+	}
 	appendMark := func(dst []byte) []byte {
 		return binary.AppendUvarint(binary.AppendUvarint(append(dst, byte(m.Second-w.First), byte(m.Flags)), place), profile)
 	}
@@ -123,26 +179,17 @@ func (w *writer) add(m *Mark) {
 	}
 }
 
-func (w *writer) place(m *Mark) uint64 {
+func (w *writer) listPlace(m *Mark) {
 	on, added := numberOf(w.relayNumbers, m.Relay)
 	if added {
 		w.relays = varint.AppendBytes(w.relays, m.Relay)
 	}
-	fields := [...]uint64{m.Lane, on, uint64(m.Behind)}
-	place, added := numberOf(w.placeNumbers, fields)
-	if added {
-		for _, field := range fields {
-			w.places = binary.AppendUvarint(w.places, field)
-		}
+	for _, field := range [...]uint64{m.Lane, on, uint64(m.Behind)} {
+		w.places = binary.AppendUvarint(w.places, field)
 	}
-	return place
 }
 
-func (w *writer) profile(tags report.Tags) uint64 {
-	profile, added := numberOf(w.profileNumbers, xxhash.Sum64String(string(tags)))
-	if !added {
-		return profile
-	}
+func (w *writer) listProfile(tags report.Tags) {
 	for tag, value := range tags.All() {
 		if value == "" {
 			continue // the platform does not know it, and those people share nothing
@@ -155,7 +202,6 @@ func (w *writer) profile(tags report.Tags) uint64 {
 		w.profiles = binary.AppendUvarint(w.profiles, number+1)
 	}
 	w.profiles = append(w.profiles, 0)
-	return profile
 }
 
 // place is a lane's sessions on one relay.

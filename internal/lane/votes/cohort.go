@@ -7,6 +7,8 @@ import (
 	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/diagnosis/relaysign"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
+	"example.com/freezeframe/internal/lane/roster"
+	"example.com/freezeframe/report"
 )
 
 const (
@@ -16,12 +18,31 @@ const (
 	cohortSeats = 5 * relaySeats
 )
 
-// Mark adds what a new report of a session with tags shows of its cohorts.
-func (v Voter) Mark(m *cohort.Mark) {
+// Tagged is a session that has tags. Those are read only if its mark's sheet does not list them yet, as that is three waits for memory.
+type Tagged struct {
+	Slot    uint32
+	Profile cohort.Profile
+	// Roster has the session under Number. It may only grow until the next Flush.
+	Number uint32
+	Roster *roster.Roster
+}
+
+type pendingMark struct {
+	cohort.Hashed
+	number uint32
+	roster *roster.Roster
+}
+
+// Mark adds what a new report of some second shows of its session's cohorts, as of the next Flush.
+func (v Voter) Mark(c *Cursor, who Tagged, second int64, flags cohort.Flags) {
 	b := v.book
 	if b == nil {
 		return
 	}
+	b.noteUnflushed()
+	b.pendingMarks = append(b.pendingMarks, pendingMark{number: who.Number, roster: who.Roster})
+	m := &b.pendingMarks[len(b.pendingMarks)-1]
+	m.Slot, m.Relay, m.RelayHash, m.Profile, m.Second, m.Flags = who.Slot, c.relay, c.relayHash, who.Profile, second, flags
 	var came lateness
 	if b.furthest.isLate(m.Second) { // a live report is spared the look-up of its relay
 		came = b.latenessOn(b.named(m.Relay), m.Second)
@@ -37,12 +58,17 @@ func (v Voter) Mark(m *cohort.Mark) {
 	if m.Flags.Troubled() {
 		b.noteTrouble(TroubleKey{Relay: incident.Cohorts.Relay}, m.Second, relaysign.Harm{Seconds: 1}, Reporter{Seated: cohortSeats}, true)
 	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.marks == nil {
-		b.marks = cohort.Writers{}
+	b.marks.Fetch(&m.Hashed)
+}
+
+// flushMarks runs under mu.
+func (b *Book) flushMarks() {
+	for i := range b.pendingMarks {
+		m := &b.pendingMarks[i]
+		b.marks.AddHashed(&m.Hashed, func() report.Tags { return m.roster.Tags(m.number) })
 	}
-	b.marks.Add(m)
+	clear(b.pendingMarks)
+	b.pendingMarks = b.pendingMarks[:0]
 }
 
 // Sheets returns the marks that are in memory. The rest are in the blocks of SheetLanes, up to a log index.
@@ -69,6 +95,3 @@ func (s *Sealed) sheetBlocks() (blocks []Block) {
 
 // Legible reports whether the layout's reports can show anything.
 func (c *Cursor) Legible() bool { return c.legible }
-
-// Relay is the layout's relay. All layouts share this copy of the name, so reading it seldom waits for memory.
-func (c *Cursor) Relay() string { return c.relay.Value() }

@@ -72,7 +72,7 @@ func (b *Book) AddEarlier(lane uint64, byRelay map[string]relayvote.Tallies, awa
 					continue
 				}
 				second := t.First + int64(i)
-				key := pageKey{relay: r, lane: lane, first: second - second%pageSeconds}
+				key := pageID{relay: name, lane: lane, first: second - second%pageSeconds}
 				if second >= awaited {
 					key.lateness = b.latenessOn(r, second)
 				}

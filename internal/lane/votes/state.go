@@ -53,8 +53,7 @@ type Sealed struct {
 
 // Seal hands over the open pages. Readers still find them in memory until Stored, which must come before the next Seal.
 func (b *Book) Seal() *Sealed {
-	b.epoch++
-	clear(b.open)
+	b.open.Clear()
 	s := &Sealed{pages: map[string][]*page{}, State: State{
 		Advanced: b.advanced, Pruned: b.pruned, Born: b.born, Lease: b.lease, Overdue: b.overdue, Rest: b.rest, Debtors: b.debtors.Clone(),
 		Notices: b.notices.State(),
@@ -69,7 +68,7 @@ func (b *Book) Seal() *Sealed {
 	}
 	b.sealing, b.opened = b.opened, nil
 	s.marks = b.marks.Sheets()
-	b.sealingMarks, b.marks = s.marks, nil
+	b.sealingMarks, b.marks = s.marks, cohort.Writers{}
 	s.State.Recount, s.State.Deferred = b.recount, b.deferred
 	for _, t := range b.troubles {
 		s.State.Troubles = append(s.State.Troubles, *t)

@@ -9,7 +9,7 @@ func (v Voter) countVoteless(relay string, second int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, name := range [...]string{relayvote.Voteless, relayvote.VotelessOn(relay)} {
-		p := b.openPage(pageKey{relay: b.relay(name), lane: v.lane, first: second - second%pageSeconds, lateness: came})
+		p := b.openPage(pageID{relay: name, lane: v.lane, first: second - second%pageSeconds, lateness: came})
 		p.counts[second%pageSeconds][relayvote.Fine]++
 	}
 }

@@ -121,7 +121,7 @@ func (b *Book) Advance(logTime watermark.LogTime, now bool, lanes watermark.Lane
 
 // prune forgets the relays that differ in nothing from the rest.
 func (b *Book) prune(logTime watermark.LogTime) {
-	b.pruned, b.epoch = logTime.Now, b.epoch+1
+	b.pruned, b.lastNamed = logTime.Now, nil
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.pruneTroubles(logTime)

@@ -19,7 +19,7 @@ func (r *Reader) Below(limit int) uint32 {
 }
 
 // Count reads a number of things that follow, and that each take at least a byte.
-func (r *Reader) Count() int { return int(r.UpTo(int64(max(0, len(r.rest)-1)))) }
+func (r *Reader) Count() int { return int(r.UpTo(int64(max(0, len(r.Rest())-1)))) }
 
 // Texts reads a count and so many byte strings, into one allocation.
 func (r *Reader) Texts() []string {
@@ -28,11 +28,11 @@ func (r *Reader) Texts() []string {
 	for range texts {
 		ahead.Bytes()
 	}
-	size := len(r.rest)
-	all := string(r.rest[:size-len(ahead.rest)])
+	size := len(r.Rest())
+	all := string(r.Rest()[:size-len(ahead.Rest())])
 	for i := range texts {
 		length := len(r.Bytes())
-		end := size - len(r.rest)
+		end := size - len(r.Rest())
 		texts[i] = all[end-length : end]
 	}
 	return texts

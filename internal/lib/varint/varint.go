@@ -20,21 +20,23 @@ func Signed(u uint64) int64 { return int64(u>>1) ^ -int64(u&1) }
 
 // Reader reads from a slice. The bytes that it returns are not copies.
 type Reader struct {
-	rest   []byte
+	// A read moves at, and leaves data alone. Writing a slice is several times dearer while the garbage collector runs.
+	data   []byte
+	at     int
 	failed bool
 }
 
 // NewReader returns a reader of data.
-func NewReader(data []byte) *Reader { return &Reader{rest: data} }
+func NewReader(data []byte) *Reader { return &Reader{data: data} }
 
 // More reports whether bytes are left, and there has been no error.
-func (r *Reader) More() bool { return len(r.rest) > 0 }
+func (r *Reader) More() bool { return r.at < len(r.data) }
 
 // Rest returns the bytes that have not been read.
-func (r *Reader) Rest() []byte { return r.rest }
+func (r *Reader) Rest() []byte { return r.data[r.at:] }
 
 // Fail records that a field was wrong in a way that only the parser can tell.
-func (r *Reader) Fail() { r.rest, r.failed = nil, true }
+func (r *Reader) Fail() { r.data, r.at, r.failed = nil, 0, true }
 
 // Err returns ErrMalformed if any read has failed.
 func (r *Reader) Err() error {
@@ -46,12 +48,16 @@ func (r *Reader) Err() error {
 
 // Uint reads an unsigned varint.
 func (r *Reader) Uint() uint64 {
-	value, size := binary.Uvarint(r.rest)
+	if at := r.at; uint(at) < uint(len(r.data)) && r.data[at] < 0x80 {
+		r.at++
+		return uint64(r.data[at])
+	}
+	value, size := binary.Uvarint(r.Rest())
 	if size <= 0 {
 		r.Fail()
 		return 0
 	}
-	r.rest = r.rest[size:]
+	r.at += size
 	return value
 }
 
@@ -70,14 +76,14 @@ func (r *Reader) Int() int64 { return Signed(r.Uint()) }
 
 // Take reads size bytes. It returns nil for none.
 func (r *Reader) Take(size int) []byte {
-	if uint(size) > uint(len(r.rest)) {
+	if uint(size) > uint(len(r.data)-r.at) {
 		r.Fail()
 		return nil
 	} else if size == 0 {
 		return nil
 	}
-	taken := r.rest[:size:size]
-	r.rest = r.rest[size:]
+	taken := r.Rest()[:size:size]
+	r.at += size
 	return taken
 }
 

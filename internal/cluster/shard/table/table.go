@@ -42,6 +42,7 @@ type Table struct {
 	// cached, once known, is the stored value of cachedKey.
 	cachedKey string
 	cached    *[]byte
+	rare      map[byte]rareKeys // see SeldomHas
 }
 
 // New returns a table that is guarded by a lock of its owner's. It reads cachedKey from the store only once for each edit of it,
@@ -77,6 +78,7 @@ func (t *Table) Set(key string, value []byte) {
 		t.fresh[key[0]] = Edits{}
 	}
 	t.fresh[key[0]][key] = value
+	t.noteRare(key)
 	if key == t.cachedKey {
 		t.cached = nil
 	}
@@ -108,6 +110,9 @@ func (t *Table) Get(key string, into any) (found bool, err error) {
 
 // stored is for a key that has no unsealed edit.
 func (t *Table) stored(key string) ([]byte, error) {
+	if may, err := t.mayBeStored(key); !may {
+		return nil, err
+	}
 	if key != t.cachedKey {
 		return t.store.Get([]byte(key))
 	}

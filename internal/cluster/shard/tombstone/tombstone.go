@@ -48,6 +48,8 @@ const (
 	LatestPersonKey = everywherePrefix
 	// latestKey holds the latest time under roomPrefix and namePrefix.
 	latestKey = roomPrefix
+	// ScreenedKinds is the prefixes under which every registration looks, nearly always in vain.
+	ScreenedKinds = roomPrefix + namePrefix + everywherePrefix + lanePrefix
 )
 
 // HashBytes is the length of a Hash.
