@@ -81,6 +81,27 @@ The simulator's `provider-chronic-fills-relay` draws its victims apart from thei
 Its false chronic incidents had 21% to 41% of the jury spared, and true ones in the simulator had 17% at most. I therefore tried to refuse an incident where eight or more, and over a fifth, were spared.
 On 30 new seeds there was no such false incident to remove. Of 40 true relays that hit each person about once a minute, the missed incidents rose from 6 to 10, so the bar went.
 
+## A relay of a few rooms
+
+On seed 9,310,007 a provider has three quarters of a relay of three rooms, two of them small and wholly its own. The relay had 8 to 12 times the others' trouble, by the stretch, so 6 of 27 tickets blamed it and it got an incident.
+The spared people are in the third room, which a ticket reads only as counts. But a total weighs each room alike, so the two small ones overstate the relay. And the other relays were in trouble for over 1% of the time, where those beside a truly chronic relay mostly have under 0.7%.
+From 0.8% on, one room's worth is now set aside on a relay of three rooms: the ratio must be 13. Both figures were chosen with this scene at hand.
+That scene's verdicts then name both suspects, and it has no incident.
+
+A fault that passed on the other relays raised their mean, and so acquitted a chronic relay and blamed its viewers. If their trouble halves without its worst 30 s, only the rest now counts toward an acquittal.
+In a room of under 200 on the relay, a few seconds often show too few in trouble to ask for a survey. There a viewer's own second bout is now a reason too, if any neighbour was troubled.
+
+| what else was tried | outcome |
+| --- | --- |
+| Leave the passing fault out for a conviction too | A fault that has just begun looks like one that passes, and the scene's false incident stayed |
+| Set a room aside on relays of three or four, whatever the others' rate | 15 of 971 tickets on chronic relays became `inconclusive`, on 40 seeds from 13,000,000, and none was mended |
+| The same from 0.8% on | On 30 seeds from 13,001,000, one relay of four rooms lost 8 right verdicts and got a wrong one |
+| Require the ratio of the relay's people as well as of its rooms | The scene's was still 9 to 11 in some stretches |
+| Judge by a stretch that ends soon after the bout, so that tickets of all spans agree | It mended one list in 70, but a provider's fleet got 12 wrong blames. Where a fault begins midway, the relay's median period shows it in full and the others' mean does not |
+
+On 20 new seeds from 13,003,000, the 3,209 tickets on chronic relays and on providers that fill one score the same with and without all this. So these changes mend rare scenes, and move no rate.
+The doubt about [a network that has all the senders](twin-worlds.md) changed none of 21,091 verdicts on providers, fleets and single rooms, from seed 13,000,000.
+
 ## Wrong guesses
 
 - I took a fault in most rooms for a fault of most people. Counts name nobody, and one bad line in each room gives the same counts. My own look-alikes all spared some rooms, so they did not show that.
@@ -91,6 +112,7 @@ On 30 new seeds there was no such false incident to remove. Of 40 true relays th
 ## What is left
 
 - If nearly all of one relay's people have bad lines and nobody else has, the reports are those of a chronic relay. `TestRareFaultsHaveTheReportsOfCommonOnes` shows the twins. A provider that has about half of a few rooms can come close to that by chance. Tags tell only in the ticket's own room, and an incident does not ask for them. In a room with many relays, few of the 48 witnesses are on the viewer's.
+- Where many have bad lines, bouts in several rooms can coincide and pass for one fault of the relay. That gave 19 of the 20 wrong blames in 4,151 tickets on `provider-chronic-fills-relay`, on seeds 100 to 139. No survey is asked of such a verdict.
 - A viewer's own short fault on a chronic relay is taken for one of its bouts.
 - The first minute of such a fault is still put on the viewers, if the ticket's span ends there.
 - A host who only sends is told of no episode, as no single bout hits their audience.

@@ -134,7 +134,26 @@ An estimate also excuses the first seconds of a new session whatever else fails 
 
 A chronic relay's episode was dated by leads that followed each other, and a large room has no lead for one viewer's bout. It now covers the stretch by which its juror's verdict convicts the relay. Of 40 scenes (`-run OnEveryKind -agree-kinds relay-chronic -agree-seeds 40`), 15 failed before, and 7 of those still do.
 
-What is left lies in the verdicts: one names a chronic relay only if its span holds about a minute of the fault, so the same bout gets the relay in one span and the viewer in another. Hearing everybody who had a bout mended none of 24 scenes, and was undone.
+Hearing everybody who had a bout mended none of 24 scenes, and was undone. The rest had these causes.
+
+| how it showed | cause | change |
+| --- | --- | --- |
+| A bout got the relay in one span and the viewer in another | A juror's brief ticket read the other rooms for only 30 s after it | It reads as far as a ticket on the page's span would |
+| A large room's list was empty | A relay with few viewers has nobody hit in its median second | Under 75 viewers, the mean of the seconds without a shared fault nominates |
+| The episode ended early | Another relay's fault kept this one from standing out, and a last half minute was skipped | A lead goes on for as long as its trouble does |
+| A viewer's fault of 30 s was given to the relay | A neighbour's bout within it counted as that neighbour's word | A lead that outlasts any bout is heard |
+| A timeline and a list had different doubts, with bouts between them as the viewers' own | Each doubt about a chronic relay covered one bout | It covers its stretch, as a conviction does |
+| The list had the relay, and the verdict the viewer | [The verdict was wrong](chronic-relay.md#a-relay-of-a-few-rooms) | |
+
+Of 50 scenes from seed 13,002,000, half with a chronic relay and half with a provider that fills one, 3 failed before and 1 other does now. The test took 82 s of CPU before and 90 s after, in one run each.
+What is left lies in the verdicts: a span that ends soon after a bout cannot read the stretch that a longer one goes by.
+
+## Two faults in a room of 1,100
+
+`TestWhereFaultsOverlapALargeRoomsListAndFilesHaveWhatAnybodyIsTold` holds one person in eleven against the pages. On 12 seeds of each of the four kinds with two faults, no list lacked a fault or had one too many.
+In 5 of the 48 rooms a file differed from a verdict, for 17 of 4,800 people. Sixteen were in the file of a sender whom they did lose in those seconds, while their verdict named only the other fault. One was told of a sender and was not in that file.
+
+Neighbours with the same losses are told different things there, so no choice of jurors mends it, and everybody's ticket is too dear. Listing a loss in the files of both faults would leave nobody out, but then a file differs from the verdicts of a whole relay. Neither was built.
 
 ## What was not done
 

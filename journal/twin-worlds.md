@@ -19,12 +19,16 @@ A test that asked for the rare world's answer was once kept as a known bug. No r
 | A sender's relay stops forwarding, and all the viewers are on one other | That other drops the sender's feed | a relay's loss; the side is right in both |
 | A sender who only speaks hides its loss | Its relay loses what it forwards | the brief's scene |
 
-Two more are whole fleets, and have tests of their own. Each was once a marked test that no rule could have passed.
+One more is a whole fleet, and has a test of its own: a provider that has the only sender of every room, and loses what they send, leaves the reports of a site whose relays all lose packets on the way in.
+That holds only while the senders' tags do not name the provider.
 
-| rare world | common world | why that must be answered |
-| --- | --- | --- |
-| A provider has the only sender of every room, and loses what they send | A site's relays all lose packets on the way in | a site's outage must get its incident |
-| A provider has most of one relay's people, and fails them in turn | The relay fails those people in turn | a chronic relay spares some by luck too |
+**Two twins that were wrong.** Each had replaced a marked test, whose scene is now back and passes.
+
+- The scene of that provider had tags, and its twin had not those. With all 24 senders on one network and no viewer on it, the common world needs the same coincidence as the rare one, and is no longer common.
+  A control now looks at what was sent if viewers were hit in several rooms and no cohort was proven. A network that has all the senders then leaves a doubt, so the verdict names both and the relays get no incident.
+  A blackout is left out, as a platform that goes dark must have its incident. So is a relay of 40 rooms that are all hit, for which no control is read.
+- A provider that fails most of one relay's people in turn was paired with a relay that fails just those people. That world was made by renaming the faults, and no relay behaves so:
+  it spared a quarter of its people for minutes, while people elsewhere had the same bouts. [The verdict now names both](chronic-relay.md#a-relay-of-a-few-rooms).
 
 Five more need no second recording.
 

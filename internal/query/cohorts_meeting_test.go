@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"example.com/freezeframe/internal/diagnosis/incident"
+	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/query/offline"
@@ -44,4 +45,30 @@ func TestASenderIsToldOfACohortThatLostWhatItSent(t *testing.T) {
 	if v.Cohort == nil || v.Cohort.Value != "failing" {
 		t.Errorf("the cohort is %v: %s", v.Cohort, v.Sentence)
 	}
+}
+
+// The votes are those of a site whose relays all fail together, and only the senders' tags show the other suspect.
+func TestAProviderThatHasEveryRoomsOnlySenderConvictsNoRelay(t *testing.T) {
+	m := meeting{people: 4, senders: 1, seconds: 70, noCameras: true, uplink: map[int]runs{0: {{35, 50}}}}
+	for _, i := range incidentsOfAProvider(t, m, 0) {
+		if i.Side == verdict.Relay {
+			t.Errorf("a healthy relay has an incident: %s", i.Sentence)
+		}
+	}
+	service := fleetOfAProvider(m, 0).Service()
+	for i := range m.people {
+		v := orPanic(service.Verdict(t.Context(), "0", person(i), m.span(), query.Options{}))
+		suspected := func(culprit string) bool {
+			return slices.ContainsFunc(v.Suspects, func(b verdict.Blame) bool { return b.Culprit == culprit })
+		}
+		if v.Side != verdict.Inconclusive || !suspected(person(0)) || !suspected("r0") {
+			t.Errorf("%s is told: %s", person(i), v.Sentence)
+		}
+	}
+}
+
+// The same reports convict the relays if the senders are on many networks.
+func TestRelaysThatLoseWhatTheSendersOfManyNetworksSendHaveIncidents(t *testing.T) {
+	m := meeting{people: 4, senders: 1, seconds: 70, noCameras: true, uplink: map[int]runs{0: {{35, 50}}}}
+	expectIncident(t, incidentsOfAProvider(t, m), verdict.Relay)
 }

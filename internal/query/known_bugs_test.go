@@ -35,6 +35,10 @@ func (m meeting) addTo(rooms *offline.Rooms, room, relay string, network func(pe
 
 // incidentsOfAProvider holds the meeting in 24 rooms on three relays. The given people of each share a provider.
 func incidentsOfAProvider(t *testing.T, m meeting, members ...int) []incident.Incident {
+	return orPanic(fleetOfAProvider(m, members...).Incidents(t.Context(), &incident.Filter{Span: clock.Always, Limit: math.MaxInt}))
+}
+
+func fleetOfAProvider(m meeting, members ...int) *offline.Rooms {
 	rooms := offline.New(offline.Options{})
 	for n := range 24 {
 		m.addTo(rooms, fmt.Sprint(n), fmt.Sprint("r", n%3), func(i int) string {
@@ -44,7 +48,7 @@ func incidentsOfAProvider(t *testing.T, m meeting, members ...int) []incident.In
 			return fmt.Sprint("sound-", (n+i)%4)
 		})
 	}
-	return orPanic(rooms.Incidents(t.Context(), &incident.Filter{Span: clock.Always, Limit: math.MaxInt}))
+	return rooms
 }
 
 // This shows that the next test's fleet is large enough.

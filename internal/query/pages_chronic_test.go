@@ -15,13 +15,34 @@ func TestEachBoutOfAChronicRelayIsListedOnTheSideThatItsVerdictGives(t *testing.
 	}
 }
 
-// A bout's verdict depends on how much of the relay's trouble its span holds, and a juror's span is brief. No count shows the bouts of a relay with few viewers.
+// A bout's verdict depends on how much of the relay's trouble its span holds, and a juror's span is brief. No median second shows the bouts of a relay with few viewers.
 func TestAChronicRelayThatNoJurorsBriefTicketConvictsIsListed(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expect(t, "list lacks what") {
-		return
-	}
 	for _, seed := range []uint64{9, 19, 24} {
 		checkScenario(t, orPanic(scenario.Select("relay-chronic"))[0].Build(seed, scenario.Options{Rooms: scenario.MinRooms}))
 	}
+}
+
+func TestAChronicRelaysListAgreesWithVerdictsOnTheHardestScenes(t *testing.T) {
+	t.Parallel()
+	for situation, seed := range map[string]uint64{
+		"a brief ticket alone convicts the relay":                    26,
+		"few are hit just then, and later other relays fail":         28,
+		"a viewer's own fault outlasts the bouts":                    36,
+		"the relay has nine times the others' trouble, give or take": 68,
+	} {
+		t.Run(situation, func(t *testing.T) {
+			t.Parallel()
+			checkScenario(t, orPanic(scenario.Select("relay-chronic"))[0].Build(seed, scenario.Options{Rooms: scenario.MinRooms}))
+		})
+	}
+}
+
+// The juror's ticket and the brief one judge the relay by different stretches.
+func TestABoutThatOnlyABriefTicketGivesToAChronicRelayIsNotListedAsTheViewersOwn(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expect(t, "is listed as the viewer's own") {
+		return
+	}
+	checkScenario(t, orPanic(scenario.Select("relay-chronic"))[0].Build(13002021, scenario.Options{Rooms: scenario.MinRooms}))
 }

@@ -22,11 +22,15 @@ const searchesAtOnce = 8
 // searchMargin, in ms, is judged with a stretch. The rules read less around a short span, and could then tell less than a ticket does.
 const searchMargin = 10_000
 
+// surveysAfter a juror's span, in ms, the other rooms may be read. A relay that fails its people in turn shows only over so long,
+// and a juror's brief ticket must find of it what one on the page's whole span would.
+const surveysAfter = relayvote.ChronicSeconds*1000 + readsAfter
+
 // faults returns what the room's tickets say of the sight's span, and whether some were judged without the other rooms on their relays.
 func (s *sight) faults() (_ rules.Faults, alone bool, _ error) {
 	stretches, leads := s.leads()
 	heard, expired, audience := make([][]rules.Testimony, len(stretches)), make([]bool, len(stretches)), s.MostViewers()
-	panel := s.jurorsPanel(audience)
+	panel, searched := s.jurorsPanel(audience), s.span.Widen(searchMargin, searchMargin)
 	var mu sync.Mutex
 	var consulted []*others
 	var searches errgroup.Group
@@ -44,7 +48,7 @@ func (s *sight) faults() (_ rules.Faults, alone bool, _ error) {
 			}
 			inquiry := rules.Inquiry{Room: heeding(s.ctx, room), Span: stretch, Audience: audience, Thorough: s.needs&withEverybodysFault != 0, Panel: panel}
 			inquiry.OthersAround = func(span clock.Span) relayvote.Others {
-				o := s.others(span.Widen(readsBefore, readsAfter).Intersect(rules.Reads(stretch).Widen(readsBefore, 0)))
+				o := s.others(span.Widen(readsBefore, surveysAfter).Intersect(rules.Reads(searched).Widen(readsBefore, 0)))
 				mu.Lock()
 				defer mu.Unlock()
 				consulted = append(consulted, o)

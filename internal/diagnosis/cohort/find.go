@@ -64,8 +64,17 @@ func Find(scope Scope, ask Ask) (*Finding, error) {
 			found.Faults, q.Without = append(found.Faults, faults...), append(q.Without, faults[0].ID)
 			continue
 		}
-		found.Unproven = append(found.Unproven, unproven...)
-		// A control reads only marks that are votes too, and those of senders are not.
+		for _, c := range unproven {
+			found.Unproven = append(found.Unproven, Trial{c.ID, c.tried})
+		}
+		// A control convicts only by marks that are votes too, and those of senders are not. They can still leave a doubt.
+		if scope.Relayed {
+			doubts, err := soleSenders(q, unproven, counting)
+			if err != nil {
+				return nil, err
+			}
+			found.Faults = append(found.Faults, doubts...)
+		}
 		if q.Senders || scope.Relayed {
 			break
 		}
@@ -77,7 +86,7 @@ func Find(scope Scope, ask Ask) (*Finding, error) {
 
 // convictOne returns the faults of the cohort that best explains who was hit, or else the runs that are unproven.
 // It notes in earlier how many members were hit in each trial that was proven, for the rounds that follow.
-func convictOne(q Question, ask Ask, earlier map[Trial]int) (_ []Fault, unproven []Trial, _ error) {
+func convictOne(q Question, ask Ask, earlier map[Trial]int) (_ []Fault, unproven []conviction, _ error) {
 	accused, err := suspects(q, ask)
 	if len(accused) == 0 {
 		return nil, nil, err
@@ -105,7 +114,7 @@ func convictOne(q Question, ask Ask, earlier map[Trial]int) (_ []Fault, unproven
 			}
 			convicted = append(convicted, c)
 		} else if c.widespread {
-			unproven = append(unproven, s.Trial)
+			unproven = append(unproven, c)
 		}
 	}
 	if len(convicted) == 0 {

@@ -57,6 +57,9 @@ type conviction struct {
 	weight float64
 	// widespread says that enough members were hit, and not just in one room or on one relay.
 	widespread bool
+	// tried is the run of its trial, and present all who were there then.
+	tried   relayvote.Seconds
+	present Split
 }
 
 // try decides a trial.
@@ -82,6 +85,7 @@ func try(trial Trial, t *Turnout) (c conviction, guilty bool) {
 		ID: trial.Cohort, Tag: t.Tag, Value: t.Value, Run: trial.Run, Affected: all.MembersHit, Compared: all.Members,
 		Rooms: slices.Sorted(maps.Keys(rooms)), Harm: t.Harms.common(all.MembersHit),
 	}
+	c.tried, c.present = trial.Run, all
 	if c.Affected < leastPeople || 100*c.Affected < leastPercent*c.Compared || restsOnOne(rooms, all) || restsOnOne(relays, all) {
 		return c, false
 	}

@@ -22,6 +22,8 @@ const (
 	// chronicPermille of the time in trouble is a freeze of a second and a half in each minute, for everybody.
 	// The private trouble of a crowd comes to about half of that.
 	chronicPermille = 25
+	// badLinesPermille is more than the relays of small rooms have as a rule.
+	badLinesPermille = chronicPermille / 3
 	// leastPeriodBouts in a period are more than one person's bad moment.
 	leastPeriodBouts = 2
 	// LeastChronicRooms are too many to share one network. With fewer, the votes do not show whether the victims take turns.
@@ -29,6 +31,8 @@ const (
 	// A provider that has most of one relay's people may have only a seventh of that share on the others. So the relay is
 	// to blame only if it has convictRatio times their trouble, and it is in doubt from doubtRatio on.
 	convictRatio, doubtRatio = 9, 3
+	// Trouble that keeps coming is seldom passingRatio times what it is without its worst period. More is a fault that passed.
+	passingRatio = 2
 	// The other relays are a control if they would have had leastControlBouts at this one's rate.
 	leastControlBouts = 12
 )
@@ -239,6 +243,11 @@ func (c *Chronic) CompareRates(relay string, tallies []Tally) Control {
 	}
 	here := rate{rateOf(own, million).rooms, stat.Median(periods)}
 	there := rateOf(others, 2*here.singled)
+	// Nor does such a fault elsewhere acquit this relay: only trouble that keeps coming there is like its own.
+	lasting := there.singled
+	if steady := steadyRateOf(others, 2*here.singled); there.singled > passingRatio*steady {
+		lasting = steady
+	}
 	// In a large room one bout's start hides another's end, so their number also follows from the time that they took.
 	troubledSeconds := int64(c.Compared*c.Seconds.Len()) * c.Permille / 1000
 	due := max(int64(c.Bouts), 2*troubledSeconds/LongestBoutSeconds) * there.rooms / max(1, here.rooms)
@@ -247,12 +256,31 @@ func (c *Chronic) CompareRates(relay string, tallies []Tally) Control {
 	}
 	// The fewer bouts were due elsewhere, the likelier it is that one is missing by chance.
 	switch oneBout := here.singled / due; {
-	case here.singled >= convictRatio*(there.singled+oneBout):
+	case here.singled >= c.ratioToConvict(there)*(there.singled+oneBout):
 		return Confined
-	case here.singled >= doubtRatio*there.singled:
+	case here.singled >= doubtRatio*lasting:
 		return Echoed
 	}
 	return Widespread
+}
+
+// ratioToConvict sets one room's worth of trouble aside if the relay has just enough rooms, and the others' rate shows that bad lines are about.
+// Each room weighs alike, so a provider that has a small one whole by luck makes the relay seem worse than its people are.
+func (c *Chronic) ratioToConvict(there rate) int64 {
+	// With fewer rooms still, only a crowd's own witnesses convict.
+	if c.Rooms == LeastChronicRooms && there.singled >= badLinesPermille*million/1000 {
+		return convictRatio * LeastChronicRooms / (LeastChronicRooms - 1)
+	}
+	return convictRatio
+}
+
+// steadyRateOf is a total's rate without its worst period, wherever that begins.
+func steadyRateOf(total []Counts, most int64) (singled int64) {
+	singled = rateOf(total, most).singled
+	for first := 0; first+PeriodSeconds <= len(total) && len(total) >= 2*PeriodSeconds; first++ {
+		singled = min(singled, rateOf(slices.Concat(total[:first], total[first+PeriodSeconds:]), most).singled)
+	}
+	return singled
 }
 
 const million = 1_000_000

@@ -193,7 +193,7 @@ func (j *jury) choose(alongside int) (chosen []*leadCase) {
 			continue
 		}
 		switch ground := c.groundIn(contest); {
-		case j.awaitsSecond(c):
+		case j.awaitsSecond(c), j.outlastsBouts(c):
 			take(c)
 		case ground >= fault.Neighbour:
 		case ground == fault.NoGround && (!c.lone || c.Counted):
@@ -208,6 +208,14 @@ func (j *jury) choose(alongside int) (chosen []*leadCase) {
 		}
 	}
 	return chosen
+}
+
+// outlastsBouts reports whether an unheard lead lies in a chronic fault of its relay, and is too long to be one of its bouts.
+func (j *jury) outlastsBouts(c *leadCase) bool {
+	if c.tried > 0 || c.Counted || c.Span.Length() <= relayvote.LongestBoutSeconds*1000 {
+		return false
+	}
+	return slices.ContainsFunc(j.heard, func(t Testimony) bool { return t.chronic() && t.Culprit == c.Relay && t.span().Overlaps(c.Span) })
 }
 
 func uncalled(cases []*leadCase) (leads []*Lead) {

@@ -18,6 +18,8 @@ import (
 const (
 	// From tellingWitnesses on a relay, the room itself shows whether its people are hit in turn, or always the same few.
 	tellingWitnesses = 10
+	// From steadyWitnesses on, the share of them that is in trouble at any moment is near that over a minute.
+	steadyWitnesses = 200
 	// A chronic fault reaches inTurnPercent of the people in under a minute. An office is seldom as many, and almost never crowdPercent.
 	inTurnPercent = 40
 	// Neighbours who were due tellingBouts between them are seldom spared by luck.
@@ -109,12 +111,28 @@ func manyHereHadBouts(f *facts) bool {
 	}
 	fates := f.fates(f.From, on(f.Link.Relay))
 	here, elsewhere := troubled(fates), troubled(f.fates(f.From, beside(f.Link.Relay)))
-	if here.hit+here.spared < tellingWitnesses || here.hit < 2 || fates[window.Together] == here.hit {
+	witnesses := here.hit + here.spared
+	if witnesses < tellingWitnesses {
+		return false
+	}
+	// A few seconds of so few people often miss a chronic fault, so there the viewer's own bouts are a reason too.
+	if witnesses < steadyWitnesses && here.hit > 0 && f.keepsComing() {
+		return true
+	}
+	if here.hit < 2 || fates[window.Together] == here.hit {
 		return false
 	}
 	// The room's other relays show how much trouble its people have anyway.
 	usual := stat.Percent(elsewhere.hit, elsewhere.hit+elsewhere.spared)
 	return here.atLeast(2*privatePercent) || elsewhere.any() && here.atLeast(max(privatePercent, episode.Several*usual))
+}
+
+// keepsComing reports whether the viewer lost the same sender in another short episode.
+func (f *facts) keepsComing() bool {
+	return f.Viewer != nil && slices.ContainsFunc(f.search.Episodes, func(e *episode.Episode) bool {
+		another := e.Viewer == f.Viewer && e.From == f.From && !e.Span.Overlaps(f.Span)
+		return another && e.Span.Length() <= relayvote.LongestBoutSeconds*1000
+	})
 }
 
 // fitsBouts reports whether the episode is no longer than so many of a relay's bouts. A far longer one has a cause of its own.

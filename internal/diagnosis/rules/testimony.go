@@ -118,8 +118,8 @@ func (q *evaluation) testify(f *finding, counted *verdict.Verdict, who juror) Te
 			span.To = dated.To
 		}
 	}
-	// A bout of a chronic relay stands for all the time by which its verdict convicts the relay, as far as the juror was there.
-	if viewer := f.facts.Viewer; f.rule.name == ruleChronic.name && viewer != nil {
+	// A bout of a chronic relay stands for all the time by which its verdict convicts or suspects the relay, as far as the juror was there.
+	if viewer := f.facts.Viewer; (f.rule == ruleChronic || f.rule == ruleChronicElsewhere) && viewer != nil {
 		stay := viewer.Reports[0].Interval().Cover(viewer.Reports[len(viewer.Reports)-1].Interval())
 		span = span.Cover(f.stretch.Intersect(stay))
 	}

@@ -16,7 +16,7 @@ const goneWithinMs, backWithinMs = 4 * second, 15 * second
 // Leads returns those that no second's count of the hit gives, which a search finds by itself.
 func (c *Crowd) Leads() []*rules.Lead { return append(c.vanishings(), c.scatterings()...) }
 
-// A relay stands out in a minute if, in its middle step, scatteredPercent of its viewers were hit, and standsOut times the share of the others'.
+// A relay stands out in a minute if, in its usual step, scatteredPercent of its viewers were hit, and standsOut times the share of the others'.
 const minuteMs, scatteredPercent, standsOut = 60 * second, 2, 3
 
 // scatterings returns a lead for each run of minutes in which a relay stood out. One that fails its viewers one at a time never hits many at once.
@@ -26,39 +26,57 @@ func (c *Crowd) scatterings() (leads []*rules.Lead) {
 	}
 	steps, stream := max(1, int(minuteMs/c.grid.Step)), c.streams[0]
 	latest := map[string]*rules.Lead{}
-	for first := 0; first+steps/2 < c.grid.Steps(); first += steps {
+	for first := 0; first < c.grid.Steps(); first += steps {
 		minute, usual, all := c.grid.Between(first, min(first+steps, c.grid.Steps())), make([]viewing, len(stream)), viewing{}
 		for i := range stream {
-			usual[i] = middleOf(between(stream[i].Cells, c.first+int64(first), c.first+int64(first+steps)))
+			usual[i] = c.usualOf(between(stream[i].Cells, c.first+int64(first), c.first+int64(first+steps)))
 			all = all.plus(usual[i])
 		}
 		for i, here := range usual {
 			othersHitMs, othersMs := all.hitMs-here.hitMs, all.watchedMs-here.watchedMs
-			many := 2*here.hitMs >= 3*c.grid.Step && 100*here.hitMs >= scatteredPercent*here.watchedMs
+			many := here.hitMs*int64(steps) >= leastScatteredMs && 100*here.hitMs >= scatteredPercent*here.watchedMs
 			// So many at once are a lead of the search's own.
 			surges := 100*here.hitMs >= episode.SpikePercent*here.watchedMs
 			likeOthers := float64(here.hitMs)*float64(othersMs) < standsOut*float64(othersHitMs)*float64(here.watchedMs)
-			if !many || surges || likeOthers {
+			relay, span, earlier := stream[i].Relay, minute, latest[stream[i].Relay]
+			// Trouble that stood out goes on while it is there, whatever the other relays have meanwhile and however little is left of the grid.
+			goesOn := earlier != nil && earlier.Span.To == minute.From
+			begins := !likeOthers && first+steps/2 < c.grid.Steps()
+			if !many || surges || !goesOn && !begins {
 				continue
 			}
-			relay, span := stream[i].Relay, minute
-			if earlier := latest[relay]; earlier != nil && earlier.Span.To == minute.From && earlier.Span.Length() < DefaultLength {
+			if goesOn && earlier.Span.Length() < DefaultLength {
 				span.From, leads = earlier.Span.From, slices.DeleteFunc(leads, func(l *rules.Lead) bool { return l == earlier })
 			}
-			latest[relay] = episode.LeadOfScattered(relay, stream[i].Stream, span, c.grid.viewers(here.hitMs))
+			latest[relay] = episode.LeadOfScattered(relay, stream[i].Stream, span, max(1, c.grid.viewers(here.hitMs)))
 			leads = append(leads, latest[relay])
 		}
 	}
 	return leads
 }
 
-// middleOf returns the cell with the median time hit.
-func middleOf(cells []window.Cell) viewing {
+// leastScatteredMs in a minute are more than one viewer's bad moment.
+const leastScatteredMs = 6 * second
+
+// usualOf returns a relay's usual step, which is the one with the median time hit.
+// Where the viewers are so few that most steps have no bout, it is the mean of the steps in which no fault hit several together.
+func (c *Crowd) usualOf(cells []window.Cell) viewing {
 	if len(cells) == 0 {
 		return viewing{}
 	}
 	middle := slices.SortedStableFunc(slices.Values(cells), func(a, b window.Cell) int { return cmp.Compare(a.HitMs, b.HitMs) })[len(cells)/2]
-	return viewing{watchedMs: middle.WatchedMs, hitMs: middle.HitMs}
+	const fewViewers = 75
+	if middle.WatchedMs >= fewViewers*c.grid.Step {
+		return viewing{watchedMs: middle.WatchedMs, hitMs: middle.HitMs}
+	}
+	var sum viewing
+	for _, cell := range cells {
+		if together := cell.HitMs >= episode.Several*c.grid.Step && 100*cell.HitMs >= episode.SpikePercent*cell.WatchedMs; !together {
+			sum.hitMs += cell.HitMs
+		}
+		sum.watchedMs += cell.WatchedMs
+	}
+	return viewing{watchedMs: sum.watchedMs / int64(len(cells)), hitMs: sum.hitMs / int64(len(cells))}
 }
 
 // vanishings returns, in order of relay, a lead for each time at which most of a relay's viewers stopped watching, and the room soon had them back.

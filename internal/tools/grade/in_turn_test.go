@@ -87,6 +87,27 @@ func TestLinesThatFailInTurnConvictNoRelay(t *testing.T) {
 	}
 }
 
+// It has most of a relay of three rooms, and by chance few people on the others. See journal/chronic-relay.md.
+func TestAProviderThatFailsMostOfARelayInTurnIsNotTakenForIt(t *testing.T) {
+	t.Parallel()
+	holdOneRoom(t, "provider-chronic-fills-relay", 9310007, 4)
+	held := holdTrial(t, kindsOf(t, "provider-chronic-fills-relay")[0], 9310007)
+	doubts := 0
+	for _, a := range held.answers {
+		suspects := func(side verdict.Side) bool {
+			return slices.ContainsFunc(a.Suspects, func(b verdict.Blame) bool { return b.Side == side })
+		}
+		if a.Branch == "relay-chronic" {
+			if doubts++; a.Side != verdict.Inconclusive || !suspects(verdict.Relay) || !suspects(verdict.Viewer) {
+				t.Error(&a)
+			}
+		}
+	}
+	if doubts == 0 || slices.ContainsFunc(held.incidents, func(i incident.Incident) bool { return isChronic(&i) }) {
+		t.Errorf("%d verdicts name both suspects, and the incidents are %+v", doubts, held.incidents)
+	}
+}
+
 func TestASenderWhoseHandshakeFailsIsNotBlamedForTheirUplink(t *testing.T) {
 	t.Parallel()
 	// On the second seed, the sender's client does not give the state of its connection.

@@ -198,7 +198,7 @@ func holdTwins(t *testing.T, rare, common *scenario.Scenario, asked truth.Ticket
 	}
 }
 
-// A site whose way in is congested loses what every sender sends to its relays.
+// A site whose way in is congested loses what every sender sends to its relays. Only tags could point at a provider, and there are none.
 func TestAProviderThatHasEveryRoomsOnlySenderHasTheReportsOfAFailedSite(t *testing.T) {
 	t.Parallel()
 	fleet := func(site world.Site) *twinRoom {
@@ -208,6 +208,9 @@ func TestAProviderThatHasEveryRoomsOnlySenderHasTheReportsOfAFailedSite(t *testi
 			r.Room.ID, r.People = fmt.Sprint("room-", n), append(r.viewers[:3:3], r.host)
 			r.host.Tracks, r.host.Stubborn, r.Room.Software.BooksGaps = r.host.Tracks[:1], true, true
 			move(relay, r.People...)
+			for _, p := range r.People {
+				p.Tags = ""
+			}
 			r.strike(site, world.Loss, relay, r.host)
 			if n == 0 {
 				first = r
@@ -221,25 +224,4 @@ func TestAProviderThatHasEveryRoomsOnlySenderHasTheReportsOfAFailedSite(t *testi
 	span := site.span().Widen(5000, 20_000)
 	asked := truth.Ticket{Room: site.Room.ID, Participant: site.viewers[0].Participant, From: span.From, To: span.To}
 	holdTwins(t, provider.Scenario, site.Scenario, asked, "r0")
-}
-
-// The provider has most of a relay of three rooms, and by chance few people on the others. See journal/chronic-relay.md.
-func TestAProviderThatFailsMostOfARelayInTurnHasTheReportsOfAChronicRelay(t *testing.T) {
-	t.Parallel()
-	const room = 4
-	build := func() *scenario.Scenario {
-		return kindsOf(t, "provider-chronic-fills-relay")[0].Build(9310007, scenario.Options{})
-	}
-	provider, chronic := build(), build()
-	relay := chronic.Rooms()[room].People[0].Relay
-	for _, s := range chronic.Rooms() {
-		for _, p := range s.People {
-			for _, f := range p.Faults {
-				if f.Site == world.Downlink && p.Relay == relay {
-					f.Site, f.Relay, f.Client, f.Who = world.RelayOut, relay, p, nil
-				}
-			}
-		}
-	}
-	holdTwins(t, provider, chronic, chronic.Rooms()[room].Cases[0].Ticket, relay)
 }
