@@ -69,6 +69,9 @@ func (c *Crowd) usualOf(cells []window.Cell) viewing {
 	if middle.WatchedMs >= fewViewers*c.grid.Step {
 		return viewing{watchedMs: middle.WatchedMs, hitMs: middle.HitMs}
 	}
+	if 100*c.grid.Step >= episode.SpikePercent*middle.WatchedMs {
+		return viewing{watchedMs: middle.WatchedMs} // among so few, each bout is a lead of the search's own
+	}
 	var sum viewing
 	for _, cell := range cells {
 		if together := cell.HitMs >= episode.Several*c.grid.Step && 100*cell.HitMs >= episode.SpikePercent*cell.WatchedMs; !together {
