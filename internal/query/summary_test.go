@@ -3,7 +3,6 @@ package query_test
 import (
 	"fmt"
 	"reflect"
-	"strings"
 	"testing"
 
 	"example.com/freezeframe/internal/diagnosis/incident"
@@ -127,20 +126,14 @@ func TestASummarySaysWhatItLeavesOutOfALongRoom(t *testing.T) {
 	}
 }
 
-// During an upgrade, an edge of release 4.0.0 sends the lanes no accounts of the senders, and no budget.
-// Only those show what a slow encoder cost, and a lane cannot tell whether there was one. So it refuses, whatever the fault.
-func TestALaneRefusesTheTollOfAnEarlierRelease(t *testing.T) {
+// Only the senders' accounts show what a mute or a slow encoder cost, so the lanes must be given them.
+func TestTheLanesTollsKnowTheSendersAccounts(t *testing.T) {
 	t.Parallel()
 	for name, m := range map[string]meeting{
 		"an uplink and a mute": {people: 12, senders: 2, seconds: 100, uplink: map[int]runs{0: {{40, 50}}}, muted: map[int]runs{1: {{60, 75}}}},
 		"a slow encoder":       {people: 12, senders: 2, seconds: 100, slow: map[int]runs{0: {{40, 60}}}},
 	} {
 		rooms := m.rooms()
-		earlier := query.New(asIfLarge{rooms, func(q *timeline.TollQuestion) { q.Senders, q.Budget = nil, 0 }}, rooms.End)
-		_, err := earlier.Summary(t.Context(), "1", m.span())
-		if !apierr.Is(err, apierr.Unavailable) || !strings.Contains(err.Error(), "has not been upgraded") {
-			t.Errorf("%s: an earlier release gets %v", name, err)
-		}
 		want := orPanic(rooms.Service().Summary(t.Context(), "1", m.span()))
 		got := orPanic(query.New(asIfLarge{Rooms: rooms}, rooms.End).Summary(t.Context(), "1", m.span()))
 		if got.Totals != want.Totals || want.LostMs == 0 {
