@@ -28,7 +28,7 @@ var cohortKinds = append([]Kind{
 		alone := &fleet{Dice: s.Dice, relays: s.relays, rooms: []*script{s}}
 		alone.provider(world.Downlink, dice.Pick(s.Dice, "", s.relays[0], s.relays[1]))
 	}},
-}, providerKinds...)
+}, slices.Concat(providerKinds, fewControlsKinds)...)
 
 var meetingShape = []Shape{Panel, Panel, Host, Host, Webinar}
 

@@ -61,20 +61,25 @@ func fleetKind(name string, first []Shape, play func(f *fleet, relay string)) Ki
 type layout struct {
 	rooms, relays int
 	shapes        []Shape
+	// onlyOnFirst is how many rooms are on the first relay alone, while the rest are on the others. If it is 0, all are spread evenly.
+	onlyOnFirst int
 }
 
 func drawLayout(d *dice.Dice, group string, opt Options) layout {
 	if group == SharedGroup || group == maskedFleetGroup {
 		rooms := cmp.Or(opt.Rooms, fewestRelays*d.Int(fewestRooms, mostRooms))
-		return layout{rooms, max(fewestRelays, rooms/mostRooms), smallShape}
+		return layout{rooms: rooms, relays: max(fewestRelays, rooms/mostRooms), shapes: smallShape}
 	}
 	if group == providerGroup && opt.Rooms == 0 {
 		return drawProviderLayout(d)
 	}
+	if group == fewControlsGroup && opt.Rooms == 0 {
+		return drawFewControlsLayout(d)
+	}
 	// The other groups also vary the number of relays, and whether calls or meetings prevail.
 	relays := d.Int(fewestRelays, 6)
 	rooms := cmp.Or(opt.Rooms, relays*d.Int(3, 14))
-	return layout{rooms, max(relays, rooms/mostRooms), dice.Pick(d, smallShape, smallShape, []Shape{Tiny, Panel, Panel, Host})}
+	return layout{rooms: rooms, relays: max(relays, rooms/mostRooms), shapes: dice.Pick(d, smallShape, smallShape, []Shape{Tiny, Panel, Panel, Host})}
 }
 
 // newFleet opens the rooms. The first is on the first two relays, and has the given shape.
@@ -88,16 +93,28 @@ func newFleet(d *dice.Dice, plan layout, first Shape, id string, opt Options) *f
 		room.id, room.firstID = fmt.Sprintf("%s-%d", id, i), room.firstID+i*idsPerRoom
 		room.relays = f.relays[:2]
 		if i > 0 {
-			room.shape, room.relays = dice.Pick(d, plan.shapes...), []string{f.relays[i%len(f.relays)]}
-			if d.Chance(spreadPermille) {
-				room.relays = append(room.relays, f.otherRelay(room.relays[0]))
-			}
+			room.shape = dice.Pick(d, plan.shapes...)
+			room.relays = f.relaysOfRoom(i, plan)
 		}
 		s := room.open(d.Key().Roll())
 		s.fleet, s.Room.Neighbours = f, f.neighboursOf(s)
 		f.rooms = append(f.rooms, s)
 	}
 	return f
+}
+
+func (f *fleet) relaysOfRoom(i int, plan layout) []string {
+	switch {
+	case i < plan.onlyOnFirst:
+		return []string{f.relays[0]}
+	case plan.onlyOnFirst > 0:
+		return []string{f.relays[1+i%(len(f.relays)-1)]}
+	}
+	relays := []string{f.relays[i%len(f.relays)]}
+	if f.Chance(spreadPermille) {
+		relays = append(relays, f.otherRelay(relays[0]))
+	}
+	return relays
 }
 
 func (f *fleet) otherRelay(than string) string {

@@ -25,7 +25,7 @@ var providerKinds = []Kind{
 func drawProviderLayout(d *dice.Dice) layout {
 	relays := dice.Pick(d, 2, 3, 5, 8, 14)
 	rooms := min(relays*d.Int(4, 14), d.Int(60, 90))
-	return layout{rooms, relays, dice.Pick(d, smallShape, smallShape, []Shape{Tiny, Panel, Panel, Host})}
+	return layout{rooms: rooms, relays: relays, shapes: dice.Pick(d, smallShape, smallShape, []Shape{Tiny, Panel, Panel, Host})}
 }
 
 // localProvider has most of one relay's people, and few of any other's.
