@@ -81,7 +81,7 @@ func (q *inquest) sharedIn(ctx context.Context, c incident.Case) ([]verdict.Shar
 		}
 	}
 	found := rules.FaultsIn(heard)
-	return found.Episodes(), roomOf(ctx, used), h.span, nil
+	return found.Proven(), roomOf(ctx, used), h.span, nil
 }
 
 // roomParts returns those of the faults in a room's slice that are wanted.

@@ -40,6 +40,11 @@ func (c Control) OthersHit() bool { return c == Echoed || c == Widespread || c =
 const (
 	// A wrong blame is far worse than a doubt. So a relay is convicted or acquitted only if that has such a chance of being right.
 	convictChance, acquitChance = 0.9, 0.92
+	// It takes acquitPairChance if two relays stand out from the rest.
+	acquitPairChance = 0.95
+	// A relay that lost most of its people, while next to nobody was singled out elsewhere, is doubted only if a provider has
+	// calmChance beside few rooms, and spilledChance beside many.
+	calmChance, spilledChance = 0.15, 0.2
 	// A relay that spared nobody is doubted only if a provider has likelyChance.
 	likelyChance = 0.6
 	// leastSingled rooms' worth of people are more than the one end of a call, which some relay always has in trouble.
@@ -56,6 +61,8 @@ const (
 	leastControlRooms = 3
 	// leastPooledRooms on all the other relays together can show a provider, and are more than the relays that one room is spread over.
 	leastPooledRooms = 10
+	// A provider can have a sender in each of byChanceRooms.
+	byChanceRooms = 5
 	// A relay has failed outright if outrightPercent of its people are troubled in one second. A provider that takes the hosts too often reaches nine in ten.
 	outrightPercent = 96
 	// A provider that fails both ways takes whole rooms with their hosts, and so can hit all of a few rooms. If it is
@@ -131,24 +138,74 @@ func compareTotals(q Question, reads Seconds, totals []Tally) Control {
 	if s == nil {
 		return Confined
 	}
-	provider := s.chanceOfProvider()
 	// Troubled clients report first, and what a relay spills over then looks like the few whom a provider has beside a relay that it fills.
 	tooSoon := !q.Gathering.Empty() && s.own.share() > 2*s.elsewhere(overlapping).share()
+	return s.control(s.chanceOfProvider(), tooSoon)
+}
+
+// control decides, given the chance of a provider.
+func (s *survey) control(provider float64, tooSoon bool) Control {
 	mayAcquit := !tooSoon && s.hasStrangers() && s.someKeptStep() && !s.mayBeAPair()
 	switch {
 	case s.sparedNobody() && s.onlyOwnFaultsEchoed():
 		return Confined
-	case provider >= acquitChance && mayAcquit:
+	case provider >= s.chanceToAcquit() && mayAcquit:
 		return Widespread
 	case s.othersFaredAlike(), s.fewRoomsBesideAProvider():
 		return s.doubt()
 	case s.sparedNobody() && provider < likelyChance:
+		return Confined
+	case s.hitMostBesideFewRooms() && s.elsewhere(together).hasMember():
+		return Echoed
+	case s.hitMostBesideFewRooms() && s.elsewhere(staggered).isCalm() && provider < calmChance:
+		return Confined
+	case s.hitMostAndSpilledOver() && provider < spilledChance:
 		return Confined
 	case 1-provider >= convictChance && !s.controlsTooSmall():
 		return Confined
 	}
 	return s.doubt()
 }
+
+// chanceToAcquit is higher if the accused relay lost whole rooms, and it and one other each lost twice the share of the rest.
+// Two relays that fail together leave that too, and their senders would be blamed and get incidents in their place.
+func (s *survey) chanceToAcquit() float64 {
+	if len(s.others) < 2 {
+		return acquitChance
+	}
+	const wholeOneIn = 4
+	lostRooms := wholeOneIn*s.own.whole >= s.own.troubled()
+	lesser := min(s.own.share(), s.others[s.worst()][overlapping].share())
+	if lostRooms && lesser >= 2*s.besideWorst(overlapping).share() {
+		return acquitPairChance
+	}
+	return acquitChance
+}
+
+// hitMostBesideFewRooms reports whether the accused relay lost most of its people but not all, and the others have enough rooms to show
+// a provider's members, though too few to measure their share. The chances weigh a room as two witnesses however large it is,
+// so they make too little of whether anybody there was hit at all.
+func (s *survey) hitMostBesideFewRooms() bool {
+	const half = 0.5
+	rooms := math.Round(s.elsewhere(overlapping).rooms)
+	hitMost := s.own.rooms > byChanceRooms && s.own.share() >= half && !s.sparedNobody()
+	return hitMost && leastControlRooms < rooms && rooms < leastPooledRooms
+}
+
+// hitMostAndSpilledOver reports whether the accused relay lost most of its people, and the many rooms elsewhere were hit as a whole or
+// hardly at all. A provider that took those rooms' senders would have singled out a like share of the people in the rest.
+func (s *survey) hitMostAndSpilledOver() bool {
+	const half, severalRooms, fringeShare = 0.5, 2, 0.03
+	inStep := s.elsewhere(staggered)
+	byRooms := inStep.whole >= severalRooms && inStep.singled < fringeShare*inStep.rooms
+	return s.own.share() >= half && inStep.rooms >= leastPooledRooms && byRooms
+}
+
+// hasMember reports whether anybody was singled out in most seconds. One person is a unit of all but the largest rooms.
+func (t toll) hasMember() bool { return t.singled*shareUnits >= 0.5 }
+
+// isCalm reports whether nobody was singled out, and no more rooms were lost than the one that may have watched a sender on the accused relay.
+func (t toll) isCalm() bool { return !t.hasMember() && math.Round(t.whole) <= 1 }
 
 // hasStrangers reports whether the other relays have more rooms than the ticket's own, which may be spread over several.
 func (s *survey) hasStrangers() bool {
@@ -201,7 +258,7 @@ func (s *survey) fewRoomsBesideAProvider() bool {
 // sparedNobody reports whether no more of the accused relay's people were spared than reports that straddle a second give.
 // A provider does that only by taking a sender of every room, which is rare enough to need proof unless the rooms are few.
 func (s *survey) sparedNobody() bool {
-	const fringeOneIn, byChanceRooms = 25, 5
+	const fringeOneIn = 25
 	return s.own.rooms > byChanceRooms && s.own.isOutright() && fringeOneIn*s.own.singled < s.own.troubled()
 }
 

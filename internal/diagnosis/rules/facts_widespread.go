@@ -56,6 +56,21 @@ func sendersLineMayHaveHeldIt(f *facts) bool {
 // sendersRelayAcquitted: what the sender's reports show is their own line's doing.
 func sendersRelayAcquitted(f *facts) bool { return f.acquitted(sendersRelay(f)) }
 
+// acquittalProvesLittle: the sender's relay is acquitted, and yet it spared nobody for a while, or somebody got the stream whole.
+// An acquittal shows that a provider failed, and not that the relay worked. If both failed, the relay books its loss to all its senders.
+func acquittalProvesLittle(f *facts) bool {
+	if !sendersRelayAcquitted(f) {
+		return false
+	}
+	rooms := f.further.rooms[f.subject(f.sender.Relay)]
+	return rooms != nil && rooms.OutrightMs > 0 || !nobodyGotItWhole(f)
+}
+
+// bothEndsQueuedOnTheWayDown: the sender waited in a queue and sent as before, while they lost others and the viewer waited too.
+func bothEndsQueuedOnTheWayDown(f *facts) bool {
+	return f.found.branch == branchUplinkQueue && !senderBackedOff(f) && senderLostOthers(f) && viewerQueued(f)
+}
+
 // bothEndsHeldUp: two people lost each other, and nobody else shows whose line stood still.
 func bothEndsHeldUp(f *facts) bool {
 	return f.Viewer != nil && !severalHit(f) && !gotOtherSenders(f) && f.hearing(f.viewer) != yes && f.count(f.viewer, anywhere).most()

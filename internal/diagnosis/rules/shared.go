@@ -44,6 +44,16 @@ func (f *Faults) Episodes() (episodes []verdict.Shared) {
 	return episodes
 }
 
+// Proven lists the shared faults that somebody may be woken for.
+func (f *Faults) Proven() (episodes []verdict.Shared) {
+	for i := range f.Shared {
+		if !f.Shared[i].presumed {
+			episodes = append(episodes, f.Shared[i].Shared)
+		}
+	}
+	return episodes
+}
+
 // Contestants returns the shared faults, and then the private ones.
 func (f *Faults) Contestants() (faults []fault.Fault) {
 	for _, t := range slices.Concat(f.Shared, f.Private) {
@@ -159,6 +169,7 @@ func (t *Testimony) joinedWith(o *Testimony) Testimony {
 		}
 		both.Start, both.End = min(t.Start, o.Start), max(t.End, o.End)
 	}
+	both.presumed = t.presumed || o.presumed
 	both.Fault.Span = t.Fault.Span.Cover(o.Fault.Span)
 	both.Tags = maps.Clone(t.Tags)
 	maps.Copy(both.Tags, o.Tags)

@@ -34,5 +34,6 @@ var viewersRelaySuspect = suspect{part: viewersRelay, marks: []mark{
 	{"relay-unnamed", ruleRelayUnnamed, ownLink | audienceLinks, hidden(noRelayNamed, unnamedRelayFits)},
 	{"witnesses-moved-too", ruleMovedTogether, localRelay, seen(viewerArrived, not(blamesViewersRelay), witnessesLeftBlamedRelay, not(lostBeforeTheNewRelay))},
 	{"later-relay-failed", ruleContested, anyRelay, seen(blamesSendersRelay, senderOnOtherRelay, laterRelayMayHaveFailed)},
+	{"failed-beyond-a-stall", ruleContested, uplink, seen(restsOnStall, sendersRelayAcquitted, senderOnOtherRelay, viewersRelayFailedMeanwhile)},
 	{"lost-further-on", ruleLostMore, uplink, seen(lostMoreThanTheSender, anyOf(not(viewerQueued), senderOnOtherRelay))},
 }}

@@ -18,7 +18,8 @@ var downlinkSuspect = suspect{part: viewersDownlink, marks: []mark{
 	{"some-got-it-whole", ruleEchoed, senderSide, seen(anyOf(allOf(restsOnStall, severalGotItWhole, lostForLong),
 		allOf(restsOnAudience, anyOf(severalGotItWhole, troubleWasWidespread, sendersRelayAcquitted))))},
 	{"hit-before-the-senders-fault", ruleSenderTroubled, senderSide, seen(not(fromOwnReports), sendersFaultCameAfterTheSpan)},
-	{"viewers-share-the-fault", ruleEitherEnd, senderSide, seen(sendersRelayAcquitted, not(senderLostPackets), anyOf(blamesUplink, not(senderShortOfCPU)), anyOf(bothEndsHeldUp, sendersPictureLeftAsUsual, viewersWereCutOff))},
+	{"viewers-share-the-fault", ruleEitherEnd, senderSide, seen(sendersRelayAcquitted, not(senderLostPackets), anyOf(blamesUplink, not(senderShortOfCPU)),
+		anyOf(bothEndsHeldUp, bothEndsQueuedOnTheWayDown, sendersPictureLeftAsUsual, viewersWereCutOff))},
 	{"most-yet-to-report", ruleSparedGathering, localRelay, hidden(mostOfRelayUnheard)},
 	{"spared-yet-to-report", ruleSparedUnheard, senderSide, hidden(restsOnAudience, sparedMayBeAwaited)},
 

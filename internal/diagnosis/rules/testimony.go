@@ -26,6 +26,8 @@ type Testimony struct {
 	// Tags has those of the people who are blamed or suspected.
 	Tags  map[string]report.Tags
 	Fault fault.Fault
+	// presumed says that a sender is blamed only for want of a case against their relay.
+	presumed bool
 	// juror is the first of those who said it.
 	juror
 }
@@ -123,7 +125,7 @@ func (q *evaluation) testify(f *finding, counted *verdict.Verdict, who juror) Te
 		stay := viewer.Reports[0].Interval().Cover(viewer.Reports[len(viewer.Reports)-1].Interval())
 		span = span.Cover(f.stretch.Intersect(stay))
 	}
-	t := Testimony{Suspects: f.suspects, Witnesses: counted.Witnesses, Fault: q.faultOf(f), juror: who}
+	t := Testimony{Suspects: f.suspects, Witnesses: counted.Witnesses, Fault: q.faultOf(f), presumed: f.Side == verdict.Sender && acquittalProvesLittle(f.facts), juror: who}
 	t.Fault.Span, t.Tags = span.Cover(f.span), map[string]report.Tags{}
 	for _, b := range append([]verdict.Blame{f.Blame}, f.suspects...) {
 		if who := q.Senders[b.Culprit]; who != nil && b.Side != verdict.Relay {
