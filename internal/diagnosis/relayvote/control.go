@@ -40,8 +40,8 @@ func (c Control) OthersHit() bool { return c == Echoed || c == Widespread || c =
 const (
 	// A wrong blame is far worse than a doubt. So a relay is convicted or acquitted only if that has such a chance of being right.
 	convictChance, acquitChance = 0.9, 0.92
-	// It takes acquitPairChance if two relays stand out from the rest.
-	acquitPairChance = 0.95
+	// To acquit one that fared far worse than the rest takes acquitWorstChance.
+	acquitWorstChance = 0.95
 	// A relay that lost most of its people, while next to nobody was singled out elsewhere, is doubted only if a provider has
 	// calmChance beside few rooms, and spilledChance beside many.
 	calmChance, spilledChance = 0.15, 0.2
@@ -167,19 +167,23 @@ func (s *survey) control(provider float64, tooSoon bool) Control {
 	return s.doubt()
 }
 
-// chanceToAcquit is higher if the accused relay lost whole rooms, and it and one other each lost twice the share of the rest.
-// Two relays that fail together leave that too, and their senders would be blamed and get incidents in their place.
+// chanceToAcquit is higher for a relay that fared as one does which has failed too, since its people's lines would be blamed in its place.
 func (s *survey) chanceToAcquit() float64 {
+	if s.sparedNobody() || s.standsOutWithAnother() {
+		return acquitWorstChance
+	}
+	return acquitChance
+}
+
+// standsOutWithAnother reports whether the accused relay lost whole rooms, and it and one other each lost twice the share of the rest.
+func (s *survey) standsOutWithAnother() bool {
 	if len(s.others) < 2 {
-		return acquitChance
+		return false
 	}
 	const wholeOneIn = 4
 	lostRooms := wholeOneIn*s.own.whole >= s.own.troubled()
 	lesser := min(s.own.share(), s.others[s.worst()][overlapping].share())
-	if lostRooms && lesser >= 2*s.besideWorst(overlapping).share() {
-		return acquitPairChance
-	}
-	return acquitChance
+	return lostRooms && lesser >= 2*s.besideWorst(overlapping).share()
 }
 
 // hitMostBesideFewRooms reports whether the accused relay lost most of its people but not all, and the others have enough rooms to show

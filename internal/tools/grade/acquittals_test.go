@@ -39,6 +39,11 @@ func TestAProvidersFaultOpensNoFalseIncident(t *testing.T) {
 	}
 }
 
+func TestARelayThatSparesNobodyInAProvidersFaultIsNotTakenForItsPeoplesLines(t *testing.T) {
+	t.Parallel()
+	holdRightOrInconclusive(t, oneRoomOf(t, "provider-and-relay", 13200024, 15, scenario.Options{NoTags: true}), &Plan{FinalOnly: true})
+}
+
 func TestARelayThatFailsMostPeopleIsBlamedIfNobodyElseIsSingledOut(t *testing.T) {
 	for _, c := range []struct {
 		situation, kind string
