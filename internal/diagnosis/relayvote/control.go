@@ -157,7 +157,7 @@ func (s *survey) control(provider float64, tooSoon bool) Control {
 		return Confined
 	case s.hitMostBesideFewRooms() && s.elsewhere(together).hasMember():
 		return Echoed
-	case s.hitMostBesideFewRooms() && s.elsewhere(staggered).isCalm() && provider < calmChance:
+	case s.hitMostBesideFewRooms() && s.onlyItsPeopleWereHit() && provider < calmChance:
 		return Confined
 	case s.hitMostAndSpilledOver() && provider < spilledChance:
 		return Confined
@@ -208,8 +208,13 @@ func (s *survey) hitMostAndSpilledOver() bool {
 // hasMember reports whether anybody was singled out in most seconds. One person is a unit of all but the largest rooms.
 func (t toll) hasMember() bool { return t.singled*shareUnits >= 0.5 }
 
-// isCalm reports whether nobody was singled out, and no more rooms were lost than the one that may have watched a sender on the accused relay.
-func (t toll) isCalm() bool { return !t.hasMember() && math.Round(t.whole) <= 1 }
+// onlyItsPeopleWereHit reports whether nobody elsewhere was singled out, and no more rooms were lost than the one that may have watched
+// a sender on the accused relay. A few calls are calm by chance, so the relay must also have lost more than a provider commonly takes.
+func (s *survey) onlyItsPeopleWereHit() bool {
+	const providersShare = 0.7
+	inStep := s.elsewhere(staggered)
+	return s.own.share() > providersShare && !inStep.hasMember() && math.Round(inStep.whole) <= 1
+}
 
 // hasStrangers reports whether the other relays have more rooms than the ticket's own, which may be spread over several.
 func (s *survey) hasStrangers() bool {
