@@ -12,7 +12,7 @@ import (
 var amongManyLines = table{{nil, []row{
 	{"both-lines-lost", all{fromOwnReports, blamesUplink, senderLostPackets, viewersLineLostMore}, blame(viewersDownlink), ruleWidespread},
 	{"senders-line-capped-among-many", all{blamesUplink, senderLostPackets, capShows, severalHit, nobodyGotItWhole, not(packetsGaveNoPicture), not(unplayedLongerThanOthersLost)}, blame(sendersUplink), ruleUplink},
-	{"senders-line-held-among-many", all{tooManyForChanceLostIt, sendersLineStoodStill}, blame(sendersUplink), ruleHeldAtSender},
+	{"senders-line-held-among-many", all{tooManyForChanceLostIt, sendersLineStoodStill, not(fewViewersWereCutOff)}, blame(sendersUplink), ruleHeldAtSender},
 }}}
 
 // manyLinesFailed: a relay on the way is acquitted, as people on the others were hit in the same way.
@@ -30,6 +30,11 @@ func viewersLineLostMore(f *facts) bool {
 // tooManyForChanceLostIt: nobody got the stream whole, and a provider seldom has all of so many viewers.
 func tooManyForChanceLostIt(f *facts) bool {
 	return nobodyGotItWhole(f) && f.audience().hit > episode.Several && f.audience().atLeast(wholePercent)
+}
+
+// fewViewersWereCutOff: the viewers' own lines are seen to have failed, and they are few enough for a provider to have them all.
+func fewViewersWereCutOff(f *facts) bool {
+	return f.audience().hit < settlingWitnesses && viewersWereCutOff(f)
 }
 
 // sendersLineStoodStill: the sender's speech came late and was not lost, and they heard nothing or waited in a queue meanwhile.

@@ -27,6 +27,7 @@ func TestAProvidersFaultOpensNoFalseIncident(t *testing.T) {
 		{"a third of a sender's viewers get them whole", "provider-and-relay", 11400036, false},
 		{"the relay of most of a sender's viewers goes dark meanwhile", "provider-and-relay", 13200019, true},
 		{"all of a room queue on the way down", "provider", 13200002, false},
+		{"all of a sender's four viewers are cut off", "provider", 13210010, false},
 		{"two relays that fail most people pass for a provider", "two-relays-hit-some", 13200000, false},
 		{"it fills a relay, and has a few people in seven rooms elsewhere", "provider-fills-busy-relay", 13250006, false},
 	} {
