@@ -29,4 +29,4 @@ I looked into the misses from seed 12,000,000, so only the draw from 12,500,000 
 | the hardest group | 96.61, 96.73% | 17, 11 | 96.43, 96.45% | 24, 20 |
 | cohorts, without tags | 96.84, 96.89% | 20, 16 | not run before | |
 
-So no group lost right answers, and these kinds gain little. The fixes are for crowds, which the simulator's kinds seldom have. The cohorts were not graded against 4.0.0 again, and the relay that spares a fifth [stays in doubt](weighing-causes.md#two-more-guards).
+So no group lost right answers, and these kinds gain little. The fixes are for crowds, which the simulator's kinds seldom have. The false incidents, the relay that spares a fifth and the cohorts' grades against 4.0.0 were [taken up later](bugs/acquittals-and-few-rooms.md).

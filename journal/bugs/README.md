@@ -64,6 +64,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [The lesser of two faults was named](second-fault-had-no-phase.md).
 - [The fixes for cohorts brought in two wrong blames](acquittal-convicts-others.md).
 - [Wrong verdicts that a second model still finds](mirror-images.md).
+- [False incidents in a provider's fault, and a relay beside few rooms](acquittals-and-few-rooms.md).
 - [A sender's thin loss seemed to be over, at some times of day](thin-loss-seemed-over.md).
 - [Wrong and undecided first answers in a storm](first-answers-in-a-storm.md).
 - [An office that was most of a room's viewers convicted their relay](office-is-most-of-a-room.md).
