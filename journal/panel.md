@@ -87,6 +87,7 @@ All 108 in the wide mix are of two rooms, in which a speaker's uplink and their 
 | All 41 had trouble for a part of the time and none throughout, which was taken to settle that the relay worked | Such a panel settles nothing, so other rooms are read |
 
 Both were made on those rooms, and `TestAPanelsLuckBlamesNobody` holds them. Asking everybody in such doubt was no option, as every ticket on the fault would.
+With both, the two rooms have no difference. On 20 further seeds of the wide mix, from 13,350,301, one of 3,830 tickets differed, and the panel was right.
 Other shares in the rules have no such margin yet, so more rooms of this kind are likely.
 
 ## What it costs
