@@ -35,6 +35,11 @@ The uplink is blamed if the two also ended apart, by the sender's own reports. O
 
 I first took the end from the same sample. Its reports stop with the episode, so three storms in four stayed `inconclusive`.
 
+Two that end together are told apart by how much each loses. A relay that had taken over would fail this stream about as it fails the others. So the uplink is blamed if the episode lost 20 points more than that sample lost of the others, or under a third as much.
+With 20 points more, the uplink is the costlier however early a relay took over. On two draws of 8 storms with that pair, right first answers rose from 90.2 to 93.9% and from 94.2 to 95.2% of all online tickets, and none turned wrong. The rest lose alike, or begin in the same second.
+
+The order was asked only if the sender's reports showed a loss, so the relay was blamed while a bad uplink held them up. That was 21 tickets of background tabs in one storm. A missing account now leaves both named.
+
 ## Gains
 
 These are online tickets, with clients that gather their healthy reports. Each ticket is put off by up to 7 s, so that many share one state of the room, and its person's gathered reports are fetched first.
@@ -49,7 +54,7 @@ These are online tickets, with clients that gather their healthy reports. Each t
 | 8 from seed 370, the same, held out | with all but those two | 0.41% | none |
 
 Half of the 0.58% is one storm in which a speaker's uplink and relay fail together, asked before the speaker had been told of the loss. Most of the rest is a viewer's own fault beside a shared one.
-With three viewers in ten in background tabs, 0.39% were wrong after the first six fixes. Over half of those name another of the person's episodes, and that was not measured again.
+With three viewers in ten in background tabs, 0.39% were wrong after the first six fixes. [Their reports are now dated by the neighbours](background-tabs.md).
 
 ## What was tried and dropped
 
