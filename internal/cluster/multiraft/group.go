@@ -46,6 +46,7 @@ type Group struct {
 
 	mu      sync.Mutex
 	raft    *raft.RawNode // nil in quarantine
+	run     uint64        // tells raft from this copy's earlier ones, which may have had more of the log. It is never 0
 	state   wal.State     // as in log
 	members members
 	want    *placement.Group
@@ -118,6 +119,7 @@ func (g *Group) startRaft() {
 		}
 	}
 	g.save()
+	g.run = 1 + uint64(rand.Uint32())
 	g.knowledge.refresher = g.reads.join()    // the commit index is not synced
 	g.raft, _ = raft.NewRawNode(&raft.Config{ // it panics rather than fail
 		ID:                        uint64(g.id),
@@ -146,6 +148,9 @@ func (g *Group) send(m message) {
 	m.group = g.number
 	if m.from == 0 {
 		m.from = g.id
+	}
+	if m.kind == pb.MsgAppResp {
+		m.commit = g.run
 	}
 	g.node.post(m, g.haste)
 }

@@ -57,6 +57,17 @@ type follower struct {
 	standing standing
 	// applied is 0 until it has caught up.
 	applied uint64
+	// run is its Group.run when it last acknowledged all that it is believed to have. Release 4.0.0 gives 0.
+	run uint64
+}
+
+// hasForgotten reports whether a rejection shows the loss of entries up to match, which it has acknowledged.
+//
+// No copy loses any within one run. A rejection from the run that acknowledged them is therefore
+// the older of the two messages, and was overtaken, as when a link is given up for another.
+func (f *follower) hasForgotten(rejection *message, match uint64) bool {
+	overtaken := f.run != 0 && rejection.commit == f.run
+	return rejection.index <= match && !overtaken
 }
 
 func (g *Group) changeRole(leads bool) {
@@ -133,11 +144,14 @@ func (g *Group) toLeader(m *message) {
 			}
 			// Raft follows this with an empty append, in case entries were lost. They are not, while acks keep coming.
 			quiet = g.ticks-f.ackedAt < retryTicks+g.node.trips(1) && g.progress(m.from).State == tracker.StateReplicate
-		case m.reject && m.index <= g.progress(m.from).Match:
+		case m.reject && f.hasForgotten(m, g.progress(m.from).Match):
 			g.renewTerm(m.from)
 			return
 		case !m.reject:
 			f.ackedAt = g.ticks
+			if m.commit != f.run && m.index >= g.progress(m.from).Match {
+				f.run = m.commit
+			}
 		}
 	}
 	g.step(m.raft())
