@@ -70,7 +70,11 @@ func printStatus(out io.Writer, status *dispatch.Status) error {
 		} else if !n.ClockTrusted {
 			clock += ", distrusted"
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%d%%\t%d MiB\t%s\t%s\n", n.Addr, cmp.Or(n.Zone, "-"), n.State, n.Copies, n.Leads, n.LoadPercent, n.LogBytes>>20, clock, cmp.Or(n.Problem, "ready"))
+		health := cmp.Or(n.Problem, "ready")
+		if n.Slow {
+			health += ", slow"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%d%%\t%d MiB\t%s\t%s\n", n.Addr, cmp.Or(n.Zone, "-"), n.State, n.Copies, n.Leads, n.LoadPercent, n.LogBytes>>20, clock, health)
 	}
 	var leaderless, behind, moving int
 	for _, shard := range status.Shards {

@@ -177,13 +177,28 @@ func (c *Client) TrustedNow() int64 {
 func (c *Client) ClockSteadyFor() time.Duration { return c.clock.SteadyFor() }
 
 // Replicas returns the peer addresses of a shard's copies, best first: the
-// live leader, followers that are current, those catching up, and suspects.
+// live leader, followers that are current, those catching up or slow, and suspects.
 func (c *Client) Replicas(shard uint32) []string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	addrs := c.rank(shard)
 	if len(addrs) > 0 {
 		c.stir(&c.leader(shard).usedAt)
+	}
+	return addrs
+}
+
+// Quick leaves out the nodes that the map calls slow, unless all are. It does not change addrs, and may return it. A nil client knows of none.
+func (c *Client) Quick(addrs []string) []string {
+	if c == nil {
+		return addrs
+	}
+	m, _ := c.Map()
+	if m == nil || !m.HasSlow() {
+		return addrs
+	}
+	if quick := slices.DeleteFunc(slices.Clone(addrs), m.SlowAt); len(quick) > 0 {
+		return quick
 	}
 	return addrs
 }
@@ -236,6 +251,8 @@ func (c *Client) rank(shard uint32) []string {
 		case contact.suspect(now):
 			ranks[addr] = 3
 		case contact.health == nil && r == group.Joining, contact.health != nil && !contact.health.copyOf(shard).Current:
+			ranks[addr] = 2
+		case c.layout.Node(r.Node()).Slow:
 			ranks[addr] = 2
 		case addr != lead.addr:
 			ranks[addr] = 1

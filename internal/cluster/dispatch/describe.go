@@ -7,6 +7,7 @@ import (
 
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/rpc"
+	"example.com/freezeframe/internal/lib/cpuspeed"
 )
 
 // Description is what the directory's leader and operators ask of a node, and routing does not need.
@@ -29,6 +30,8 @@ type Description struct {
 	Faults []string
 	// Warnings are for the operator.
 	Warnings []string
+	// Speed is zero from a node that has just started, or runs release 4.0.0.
+	Speed cpuspeed.Speed `cbor:",omitzero"`
 	// Copies has those that are current, by shard.
 	Copies map[uint32]CopyDescription
 	// Lagging has the others that are open. On overloaded nodes no copy is current, and the cluster must still be able to grow.
@@ -61,6 +64,17 @@ func LoadOf(m *placement.Map, nodes []*Description) placement.Load {
 		}
 	}
 	return load
+}
+
+// SpeedsOf returns the speeds in the descriptions of a map's nodes.
+func SpeedsOf(m *placement.Map, nodes []*Description) placement.Speeds {
+	speeds := placement.Speeds{}
+	for i, d := range nodes {
+		if d != nil {
+			speeds[m.Nodes[i].ID] = d.Speed
+		}
+	}
+	return speeds
 }
 
 // Describe asks each of a map's nodes. It gives nil for one that does not answer in time.

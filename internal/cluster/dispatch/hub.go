@@ -100,14 +100,17 @@ func (c *Client) bestHub(now time.Time) string {
 	return ""
 }
 
-// byNearness puts a node on this machine first, as the hop to it takes nothing of the network.
+// byNearness puts a node on this machine first, as the hop to it takes nothing of the network. Slow nodes come last.
 func (c *Client) byNearness() []string {
 	addrs := addresses(c.layout.Nodes)
 	for _, addr := range addrs {
 		c.locate(addr)
 	}
 	hops := func(addr string) int {
-		if c.contact(addr).onThisMachine {
+		switch {
+		case c.layout.SlowAt(addr):
+			return 2
+		case c.contact(addr).onThisMachine:
 			return 0
 		}
 		return 1

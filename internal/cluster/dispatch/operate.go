@@ -65,6 +65,8 @@ type NodeStatus struct {
 	LogBytes      int64 `json:"log_bytes"`
 	// LoadPercent compares the load that the map gives the node with the mean.
 	LoadPercent int `json:"load_percent"`
+	// SpeedPercent is how much of the CPU that it wanted it has lately got, or 0 if that is unknown.
+	SpeedPercent int `json:"speed_percent,omitzero"`
 	// NeedsVouch means that some copy waits for an absent peer, or for an operator.
 	NeedsVouch bool `json:"needs_vouch,omitzero"`
 	// LostData means that some such copy has lost data which the absent peer may hold.
@@ -230,6 +232,10 @@ func (n *NodeStatus) advise(m *placement.Map, d *Description) {
 	if d != nil {
 		n.LostData, n.ReliesOn, n.Halted, n.Failing = d.LostData, d.ReliesOn, d.Halted, len(d.Faults) > 0
 		n.NeedsVouch, n.Warnings = d.NeedsVouch, slices.Concat(d.Faults, d.Warnings, m.Settings.Warnings(d.Flags))
+		n.SpeedPercent = int(math.Ceil(100 * d.Speed.Mean))
+	}
+	if n.Slow {
+		n.Warnings = append(n.Warnings, fmt.Sprintf("it is slow: its machine has given it far less CPU than the other nodes get, so they do its work until it has been well for %.0f minutes", placement.WellFor.Minutes()))
 	}
 	if percent := m.PercentAfterDeath(n.Node); percent > placement.OverloadPercent {
 		n.Warnings = append(n.Warnings, fmt.Sprintf("if it dies, the zones leave its copies to so few nodes that one gets %d%% of the most that any holds now: add a node to its zone, or another zone", percent))

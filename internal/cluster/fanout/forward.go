@@ -51,7 +51,7 @@ func (r *Router) JudgeFor(room string) string {
 	if !batched(&info) && r.peers.Farthest() == 0 {
 		return ""
 	}
-	near := r.peers.Nearest(r.inWholeRegions(room, &info))
+	near := r.cluster.Quick(r.peers.Nearest(r.inWholeRegions(room, &info)))
 	if len(near) == 0 || slices.Contains(near, r.judges.self) || !batched(&info) && r.peers.RoundTrip(near[0]) == 0 {
 		return ""
 	}

@@ -81,8 +81,9 @@ func (p *quorumRead) usualCopies() map[uint32]string {
 	return p.usual
 }
 
+// nearCopies leaves out slow nodes too.
 func (p *quorumRead) nearCopies(shard uint32) []string {
-	return p.router.peers.Nearest(p.tallies[shard].copies)
+	return p.router.cluster.Quick(p.router.peers.Nearest(p.tallies[shard].copies))
 }
 
 // awaitUsual gives the usual copies a little longer to answer. Some node is always the last, and if its
@@ -151,7 +152,7 @@ func (p *quorumRead) order() map[uint32][]string {
 		}
 		// Without an index the leader is best, as a barrier goes through it.
 		if replies := p.replies(shard); readIndex(replies) != 0 {
-			quick[shard] = p.router.health.current(shard, p.router.nearReplies(shard, replies))
+			quick[shard] = p.router.cluster.Quick(p.router.health.current(shard, p.router.nearReplies(shard, replies)))
 			for _, r := range slices.Backward(replies) {
 				if p.router.peers.RoundTrip(r.addr) > 0 { // of the far copies, the nearer has answered first
 					order[shard] = promote(order[shard], r.addr)

@@ -13,6 +13,7 @@ import (
 	"example.com/freezeframe/internal/cluster/multiraft"
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/rpc"
+	"example.com/freezeframe/internal/lib/cpuspeed"
 )
 
 // DefaultDeadAfter outlasts a reboot, which is much cheaper than copying a node's history.
@@ -66,6 +67,8 @@ type Config struct {
 	RetainBytes int64
 	// CopyRate bounds the bytes a second that are sent to copies that are catching up.
 	CopyRate int
+	// Speed, if set, measures the node's. Without it the node is never called slow.
+	Speed func() cpuspeed.Speed
 	// Now is the wall clock. The default is time.Now.
 	Now func() time.Time
 	// FS holds the log and the directories. The default is the operating system's.

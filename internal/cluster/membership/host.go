@@ -123,10 +123,21 @@ func (h *Host) machines(group uint32) Machines {
 // adopt saves a map and then acts on it.
 func (h *Host) adopt(m *placement.Map) error {
 	h.shutOutOld(m)
+	h.logSpeed(m)
 	if err := h.remember(func(id *identity) { id.Promise, id.Map, id.Format = nil, m, max(id.Format, m.ClusterVersion()) }); err != nil {
 		return err
 	}
 	return h.node.Follow(m)
+}
+
+// logSpeed tells the operator if a new map changes its mind on this node's speed.
+func (h *Host) logSpeed(m *placement.Map) {
+	switch was, is := h.node.Layout().SlowAt(h.addr), m.SlowAt(h.addr); {
+	case is && !was:
+		slog.Warn("this node gets far less CPU than the others, so they take over its work", "node", h.addr)
+	case was && !is:
+		slog.Info("this node is no longer slow, and takes back its work", "node", h.addr)
+	}
 }
 
 func (h *Host) followMap(ctx context.Context) {

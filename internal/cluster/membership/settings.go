@@ -22,6 +22,9 @@ func (h *Host) describe(_ context.Context, cluster *uint64) (*dispatch.Descripti
 	if warnings := h.warnings.Load(); warnings != nil {
 		d.Faults = append(d.Faults, *warnings...)
 	}
+	if h.config.Speed != nil {
+		d.Speed = h.config.Speed()
+	}
 	h.describeTrouble(d)
 	for number, g := range h.node.Groups() {
 		if machine, current := g.Machine(); number != placement.Directory && machine != nil {

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// surveyEvery is how often the directory's leader asks all nodes for their load, unless shards are being added.
+	// surveyEvery is how often the directory's leader asks all nodes for their load and speed, unless shards are being added.
 	surveyEvery = 5 * time.Second
 	// unevenFor is how long load must have been uneven before anything moves because of it.
 	unevenFor = 30 * time.Second
@@ -30,6 +30,9 @@ type survey struct {
 	// since is when load was last seen to be even or unsteady, and mean is what the mean node had then.
 	since time.Time
 	mean  float64
+	// slow is what speeds has last found.
+	speeds placement.SpeedWatch
+	slow   []placement.NodeID
 }
 
 func (s *survey) refresh(ctx context.Context, route *dispatch.Client, spansRegions bool) {
@@ -39,6 +42,7 @@ func (s *survey) refresh(ctx context.Context, route *dispatch.Client, spansRegio
 	}
 	s.at, s.nodes = time.Now(), route.Describe(ctx, m)
 	s.weigh(m, dispatch.LoadOf(m, s.nodes), spansRegions)
+	s.slow = s.speeds.Judge(m, dispatch.SpeedsOf(m, s.nodes), s.at)
 }
 
 func (s *survey) weigh(m *placement.Map, load placement.Load, spansRegions bool) {
@@ -56,7 +60,7 @@ func (s *survey) weigh(m *placement.Map, load placement.Load, spansRegions bool)
 func (s *survey) uneven() bool { return s.at.Sub(s.since) >= unevenFor }
 
 func (s *survey) inform(facts *placement.Facts, m *placement.Map) {
-	facts.Load, facts.Uneven = s.load, s.uneven()
+	facts.Load, facts.Uneven, facts.Slow = s.load, s.uneven(), s.slow
 	known := make([]int, m.RunningShards())
 	for _, d := range s.nodes {
 		for number := range known {

@@ -289,7 +289,7 @@ func (g *Group) close() {
 	<-g.done
 }
 
-// Run starts the replicas' time. The node gives up leading while clockTrusted is false.
+// Run starts the replicas' time. The node gives up leading while clockTrusted is false, or the map calls it slow.
 func (n *Node) Run(clockTrusted func() bool) {
 	ctx, stop := context.WithCancel(context.Background())
 	n.stop = stop
@@ -308,7 +308,8 @@ func (n *Node) Run(clockTrusted func() bool) {
 			stall, err := n.wal.Stall()
 			n.syncing.Store(stall > tick)
 			n.stuck.Store(err != nil || stall > stuckLimit)
-			sound, stalled := err == nil && !n.stopping.Load() && clockTrusted(), stall >= stallLimit+time.Duration(n.strain.slackTicks())*tick
+			trusted := clockTrusted() && !n.Layout().SlowAt(n.config.addr)
+			sound, stalled := err == nil && !n.stopping.Load() && trusted, stall >= stallLimit+time.Duration(n.strain.slackTicks())*tick
 			n.slow.Store(sound && stalled)
 			n.fit.Store(sound && !stalled)
 			paused, behind := n.paused(), false

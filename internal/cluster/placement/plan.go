@@ -25,6 +25,8 @@ type Facts struct {
 	// Load may be nil. Uneven says that it has been uneven for long enough to act.
 	Load   Load
 	Uneven bool
+	// Slow is what a SpeedWatch has found.
+	Slow []NodeID
 }
 
 // Moving reports whether any group is.
@@ -66,11 +68,12 @@ func (m *Map) Plan(facts Facts) *Map {
 	p.grow()
 	p.balance()
 	p.release()
+	p.markSlow()
 	if _, mean := p.NodeLoads(facts.Load); mean < idleBytes {
 		for p.balanceLeaders() {
 			p.changed = true
 		}
-	} else if facts.Uneven {
+	} else if facts.Uneven && !p.HasSlow() { // a slow node does not lead what the map gives it, so the loads are not known
 		p.relieve()
 	}
 	if !p.changed {

@@ -8,6 +8,8 @@ const (
 	LeastClusterVersion = 6
 	// VersionOfRelease5 is that of release 5.0.0.
 	VersionOfRelease5 = 7
+	// SlowNodesFrom lets the map call a node slow.
+	SlowNodesFrom = VersionOfRelease5
 	// LatestClusterVersion is that of a new cluster, and of one whose processes all run this release.
 	LatestClusterVersion = VersionOfRelease5
 )

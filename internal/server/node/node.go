@@ -29,6 +29,7 @@ import (
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/background"
 	"example.com/freezeframe/internal/lib/cpubudget"
+	"example.com/freezeframe/internal/lib/cpuspeed"
 	"example.com/freezeframe/internal/server/audit"
 	"example.com/freezeframe/internal/server/erasure"
 	"example.com/freezeframe/internal/storage/history"
@@ -80,6 +81,9 @@ type Config struct {
 
 	// Audit is where the node logs every erasure. Without one it logs them nowhere, which is only for tests.
 	Audit *audit.Log
+
+	// Speed, if set, measures the process's.
+	Speed func() cpuspeed.Speed
 
 	Now func() time.Time
 	// Listener and Dial replace TCP.
@@ -217,7 +221,7 @@ func (n *Node) join(ctx, running context.Context, config Config) (err error) {
 
 	hosting := membership.Config{
 		Dir: config.Dir, Server: server, Peers: n.Peers, Seeds: config.Peers, Shards: config.Shards, BeforeRestore: n.beforeRestore, BeforeJoin: config.beforeJoin,
-		Zone: config.Zone, DeadAfter: config.DeadAfter, Now: config.Now, CopyRate: config.CopyMiB << 20,
+		Zone: config.Zone, DeadAfter: config.DeadAfter, Now: config.Now, Speed: config.Speed, CopyRate: config.CopyMiB << 20,
 		FirstCommand: firstCommand, Flags: config.settings(), Describe: describeShard, BeforeVouch: n.beforeVouch(&config), BeforeProposal: n.holdRegistrations, NotReady: n.vouches.Ready,
 		Chores: map[string]func() error{"write its audit log": config.Audit.Failure, "finish a vouch": n.vouches.Failure},
 		Machines: machines{

@@ -1,0 +1,74 @@
+// Package cpuspeed measures how much of the CPU that it wants a process gets from its machine.
+//
+// A speed of 1 means all of it, however busy the process keeps its own cores. It falls when something else
+// has them: a neighbour on the machine, the host of a virtual one, a container's quota, or a signal that stops the process.
+package cpuspeed
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"example.com/freezeframe/internal/lib/runtimetune"
+)
+
+const (
+	// nap is well under the 100 ms in which a container's quota is dealt out.
+	nap = 25 * time.Millisecond
+	// A Speed is made of so many samples, each over sampleTime. A pause or a burst beside the process spoils only some.
+	samples, sampleTime = 6, 2 * time.Second
+)
+
+// Speed is a process's over the last dozen seconds. It is zero until so many have been measured.
+type Speed struct {
+	// Best is that of its best two seconds.
+	Best, Mean float64
+}
+
+// Meter measures the speed of this process.
+type Meter struct{ latest atomic.Pointer[Speed] }
+
+// Start returns a meter that runs until ctx ends.
+func Start(ctx context.Context) *Meter {
+	m := new(Meter)
+	m.latest.Store(new(Speed))
+	go m.run(ctx)
+	return m
+}
+
+// Speed returns the latest.
+func (m *Meter) Speed() Speed { return *m.latest.Load() }
+
+func (m *Meter) run(ctx context.Context) {
+	var recent []float64
+	for before := readCounters(); ctx.Err() == nil; {
+		s := watch()
+		after := readCounters()
+		s.addKernels(before, after)
+		before = after
+		if recent = append(recent, s.speed()); len(recent) == samples {
+			m.latest.Store(summarize(recent))
+			recent = recent[1:]
+		}
+	}
+}
+
+func summarize(speeds []float64) *Speed {
+	s := &Speed{Best: slices.Max(speeds)}
+	for _, speed := range speeds {
+		s.Mean += speed / float64(len(speeds))
+	}
+	return s
+}
+
+// watch naps for sampleTime.
+func watch() (s sample) {
+	for at, used := time.Now(), cpuTime(); s.elapsed < sampleTime; {
+		time.Sleep(nap)
+		now, usedNow := time.Now(), cpuTime()
+		s.addNap(now.Sub(at), usedNow-used, runtimetune.Cores())
+		at, used = now, usedNow
+	}
+	return s
+}
