@@ -14,7 +14,6 @@ import (
 	"example.com/freezeframe/internal/cluster/multiraft"
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/lib/cpubudget"
-	"example.com/freezeframe/internal/lib/cpuspeed"
 	"example.com/freezeframe/internal/lib/runtimetune"
 	"example.com/freezeframe/internal/server/audit"
 	"example.com/freezeframe/internal/server/node"
@@ -43,11 +42,11 @@ To found a cluster, start its nodes with each other in --peers, and run "freezef
 			}
 			forgetDefaults(cmd.Flags(), &config)
 			runtimetune.KeepSpareThreads(cmd.Context(), cpubudget.Background)
-			config.Speed = cpuspeed.Start(cmd.Context()).Speed
 			config.Founder = node.NewFounder(config.Dir)
 			shared.gateway.Founder = config.Founder
 			return shared.run(cmd, func(ctx context.Context, secrets []string, log *audit.Log) (*node.Node, error) {
 				config.Secrets, config.Audit, config.Now, config.Dial = secrets, log, wallClock, dialPeer
+				config.Speed = shared.gateway.Speed.Speed
 				return node.Start(ctx, config)
 			})
 		},

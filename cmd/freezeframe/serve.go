@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"example.com/freezeframe/internal/lib/cpuspeed"
 	"example.com/freezeframe/internal/lib/outlet"
 	"example.com/freezeframe/internal/lib/runtimetune"
 	"example.com/freezeframe/internal/server/audit"
@@ -127,6 +128,6 @@ func (s *serving) run(cmd *cobra.Command, join gateway.Join) error {
 	// Go sees neither a container's memory limit nor the machine's, and would let garbage fill either. GOMEMLIMIT overrides this.
 	_, _ = memlimit.Set(memlimit.WithProvider(memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)))
 	go runtimetune.KeepHugePages(cmd.Context())
-	s.gateway.Version, s.gateway.Now = version(), wallClock
+	s.gateway.Version, s.gateway.Now, s.gateway.Speed = version(), wallClock, cpuspeed.Start(cmd.Context())
 	return gateway.Run(cmd.Context(), s.gateway, join)
 }

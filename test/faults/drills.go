@@ -27,7 +27,7 @@ import (
 // drills are the runs that need a cluster or a load of their own.
 var drills = map[string]func(r run, ctx context.Context, binary string) (*check.Result, error){
 	"reuse": run.reuse, "lopsided": run.lopsided, "up": run.up, "large": run.large, "large-brief": run.large,
-	"regions": run.regions, "churn": run.churn, "links": run.links,
+	"regions": run.regions, "churn": run.churn, "links": run.links, "slow": run.slow,
 }
 
 func newDrillsCommand() *cobra.Command {
@@ -175,6 +175,12 @@ func (r run) regions(ctx context.Context, binary string) (*check.Result, error) 
 // links breaks single links under the usual load.
 func (r run) links(ctx context.Context, binary string) (*check.Result, error) {
 	r.races, r.schedule = true, []string{rig.Calm, rig.BreakEdgesLink, rig.Calm, rig.BreakNodesLink, rig.Calm}
+	return r.executeWith(ctx, binary)
+}
+
+// slow starves one node under the usual load. The faults that follow meet a cluster that still calls it slow.
+func (r run) slow(ctx context.Context, binary string) (*check.Result, error) {
+	r.races, r.schedule = true, []string{rig.Calm, rig.SlowNode, "kill", "isolate", rig.SlowNode, rig.Calm}
 	return r.executeWith(ctx, binary)
 }
 

@@ -11,34 +11,11 @@ import (
 // A slow node gets much less CPU from its machine than the others do. It keeps its copies and its votes, since a majority needs only
 // their logs. All that any copy could do goes to the others: leading, coding blocks, answering tickets, and being a hub.
 
-const (
-	// A node turns slow when even its best speed is under slowBelow of the usual, and is well when its mean is over wellAbove of it.
-	slowBelow, wellAbove = 0.8, 0.9
-	// WellFor is how long a slow node must have been well to get its work back. Relieved of that, it may only seem to be.
-	WellFor = 5 * time.Minute
-)
+// WellFor is how long a slow node must have been well to get its work back. Relieved of that, it may only seem to be.
+const WellFor = 5 * time.Minute
 
 // Speeds has what the nodes have measured. That of a node which has not answered is zero.
 type Speeds map[NodeID]cpuspeed.Speed
-
-// UsualSpeed is what a process is compared with. It starts from the mean speed that over two thirds of the nodes reach, so that
-// nobody is slow where more than a third are, or are down. On crowded machines speeds scatter widely, so the lower that is, the more it is lowered.
-func (m *Map) UsualSpeed(speeds Speeds) float64 {
-	var means []float64
-	for _, n := range m.Nodes {
-		means = append(means, speeds[n.ID].Mean)
-	}
-	slices.Sort(means)
-	reached := means[m.mostSlow()]
-	return reached * reached
-}
-
-func (m *Map) mostSlow() int { return len(m.Nodes) / 3 }
-
-// Slow reports whether a process has been far under the usual speed for as long as it measures.
-func Slow(speed cpuspeed.Speed, usual float64) bool {
-	return speed.Best > 0 && speed.Best < slowBelow*usual
-}
 
 // SpeedWatch decides which nodes are slow. Its zero value has seen no node to be well.
 type SpeedWatch struct {
@@ -48,22 +25,26 @@ type SpeedWatch struct {
 
 // Judge returns the nodes that the map should call slow.
 func (w *SpeedWatch) Judge(m *Map, speeds Speeds, now time.Time) []NodeID {
-	usual, doubted := m.UsualSpeed(speeds), map[NodeID]time.Time{}
+	var means []float64
+	for _, n := range m.Nodes {
+		means = append(means, speeds[n.ID].Mean)
+	}
+	usual, doubted := cpuspeed.Usual(means), map[NodeID]time.Time{}
 	var slow []NodeID
 	for _, n := range m.Nodes {
 		speed := speeds[n.ID]
 		since, watched := w.doubted[n.ID]
-		if !watched || speed.Mean <= wellAbove*usual {
+		if !watched || !speed.Well(usual) {
 			since = now
 		}
-		if held := n.Slow && now.Sub(since) < WellFor; held || Slow(speed, usual) {
+		if held := n.Slow && now.Sub(since) < WellFor; held || speed.Slow(usual) {
 			slow, doubted[n.ID] = append(slow, n.ID), since
 		}
 	}
 	w.doubted = doubted
-	// Those that have recovered make room for others.
+	// At most a third are slow, so those that have recovered make room for others.
 	slices.SortStableFunc(slow, func(a, b NodeID) int { return cmp.Compare(speeds[a].Mean, speeds[b].Mean) })
-	return slow[:min(len(slow), m.mostSlow())]
+	return slow[:min(len(slow), len(m.Nodes)/3)]
 }
 
 // HasSlow reports whether any node is slow.

@@ -51,6 +51,8 @@ type Other struct {
 	Gateway string `cbor:"1,keyasint"`
 	// URL is its public port on the private network. It is empty if the gateway has not told it.
 	URL string `cbor:"2,keyasint,omitempty"`
+	// Speed is as in Health, and 0 if the gateway or the node runs release 4.0.0.
+	Speed float64 `cbor:"3,keyasint,omitempty"`
 }
 
 type answer struct {
@@ -86,6 +88,7 @@ type other struct {
 	url           string
 	silentStreams int
 	heard         time.Time
+	speed         float64
 }
 
 // NewWatch starts a watch. It keeps in the file at path whether clients come through edges,
@@ -132,7 +135,7 @@ func (w *Watch) Handle(_ context.Context, body []byte) ([]byte, error) {
 	}
 	w.note(clientHeard, now.Add(-time.Duration(s.SilentFor)*time.Millisecond))
 	if s.Edge || s.InUse {
-		w.others[s.Gateway] = other{s.URL, s.SilentStreams, now}
+		w.others[s.Gateway] = other{s.URL, s.SilentStreams, now, s.Speed}
 	}
 	var a answer
 	switch {
@@ -194,7 +197,7 @@ func (w *Watch) othersThan(asker string) []Other {
 			break
 		}
 		if name != asker {
-			others = append(others, Other{Gateway: name, URL: o.url})
+			others = append(others, Other{Gateway: name, URL: o.url, Speed: o.speed})
 		}
 	}
 	return others

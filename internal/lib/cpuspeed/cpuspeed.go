@@ -16,11 +16,13 @@ import (
 const (
 	// nap is well under the 100 ms in which a container's quota is dealt out.
 	nap = 25 * time.Millisecond
+	// napSlack is how late a nap may end on a machine with cores to spare.
+	napSlack = 2 * time.Millisecond
 	// A Speed is made of so many samples, each over sampleTime. A pause or a burst beside the process spoils only some.
-	samples, sampleTime = 6, 2 * time.Second
+	samples, sampleTime = 7, 2 * time.Second
 )
 
-// Speed is a process's over the last dozen seconds. It is zero until so many have been measured.
+// Speed is a process's over the last 14 seconds. It is zero until so many have been measured.
 type Speed struct {
 	// Best is that of its best two seconds.
 	Best, Mean float64
@@ -37,8 +39,13 @@ func Start(ctx context.Context) *Meter {
 	return m
 }
 
-// Speed returns the latest.
-func (m *Meter) Speed() Speed { return *m.latest.Load() }
+// Speed returns the latest. That of a nil meter is zero.
+func (m *Meter) Speed() Speed {
+	if m == nil {
+		return Speed{}
+	}
+	return *m.latest.Load()
+}
 
 func (m *Meter) run(ctx context.Context) {
 	var recent []float64

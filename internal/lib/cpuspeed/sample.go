@@ -23,7 +23,7 @@ type thread struct{ ran, waited time.Duration }
 // addNap takes how long a nap lasted, and the CPU time that the process used meanwhile. A nap also ends late behind the process's own work.
 func (s *sample) addNap(took, used time.Duration, cores int) {
 	s.elapsed += took
-	s.stopped += max(0, took-max(nap, used/time.Duration(cores)))
+	s.stopped += max(0, took-max(nap+napSlack, used/time.Duration(cores)))
 }
 
 func (s *sample) addKernels(before, after counters) {

@@ -32,7 +32,7 @@ func TestOnlyWhatOthersTakeLowersTheSpeed(t *testing.T) {
 func TestANapThatEndsLateCountsUnlessTheProcessWasAtWork(t *testing.T) {
 	const cores = 8
 	var stopped, busy sample
-	stopped.addNap(10*nap, cores*nap, cores)
+	stopped.addNap(20*nap, cores*2*nap, cores)
 	busy.addNap(10*nap, cores*10*nap, cores)
 	if stopped.speed() != 0.1 || busy.speed() != 1 {
 		t.Errorf("a stopped process has a speed of %.2f, and a busy one of %.2f", stopped.speed(), busy.speed())

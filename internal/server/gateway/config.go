@@ -14,6 +14,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"example.com/freezeframe/internal/lib/cpuspeed"
 	"example.com/freezeframe/internal/server/auth"
 	"example.com/freezeframe/internal/server/httpapi"
 )
@@ -49,7 +50,9 @@ type Config struct {
 	Pace, MaxConnections int
 
 	Version string
-	Now     func() time.Time
+	// Speed, if set, measures the process.
+	Speed *cpuspeed.Meter
+	Now   func() time.Time
 }
 
 // maxPace keeps a healthy room's reports well inside the time that a verdict reads after its span.

@@ -190,8 +190,14 @@ func (f *gateway) serve(ctx context.Context, socket net.Listener, member *node.N
 	member.TakeTickets(routes.HearForwarded)
 	cut := &cut{gateway: name, contact: &state.contact}
 	sleepers := waking.NewSleepers()
+	newcomers := &slowDoor{slow: func() bool {
+		others, _ := state.contact.Others()
+		own := f.Speed.Speed()
+		stillSlowNode := own.Slow(1) && member.Slow() // the map holds to that for minutes afterwards
+		return stillSlowNode || slowerThanOthers(own, others)
+	}}
 	port := listener.New(listener.Config{
-		Batcher: batcher, Handler: cut.tell(routes), Ready: state.takesStreams, CutOff: state.contact.CutOff, SharedCut: cut.shared, Edge: member.Watch == nil,
+		Batcher: batcher, Handler: cut.tell(routes), Ready: state.takesStreams, TooSlow: newcomers.turnsAway, CutOff: state.contact.CutOff, SharedCut: cut.shared, Edge: member.Watch == nil,
 		TLS: f.tls, TicketSecret: []byte(f.ticketSecret),
 		Session: f.api.Session, KeysEra: f.api.Keys.Era,
 		Now:     func() (int64, bool) { return f.Now().UnixMilli(), member.Route.ClockTrusted() },
@@ -210,7 +216,7 @@ func (f *gateway) serve(ctx context.Context, socket net.Listener, member *node.N
 			serves := !port.TurnsAway() && !state.contact.CutOff() && member.Route.Estranged() == nil
 			expects := expectsClients.Swap(false)
 			silence, silent := port.Silence()
-			return wayin.Health{Serves: serves, InUse: inUse || expects || port.TurnsAway(), Overloaded: overloaded, SilentFor: silence.Milliseconds(), SilentStreams: silent}
+			return wayin.Health{Serves: serves, InUse: inUse || expects || port.TurnsAway(), Overloaded: overloaded, SilentFor: silence.Milliseconds(), SilentStreams: silent, Speed: f.Speed.Speed().Mean}
 		},
 	}
 	background.Go(func() {

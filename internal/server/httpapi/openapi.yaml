@@ -1673,7 +1673,7 @@ components:
               leads: {type: integer}
               log_bytes: {type: integer}
               load_percent: {type: integer, description: "Its shards' load, where the mean node has 100."}
-              speed_percent: {type: integer, description: "How much of the CPU that it wanted it has got in the last 12 s. It is left out until that has been measured."}
+              speed_percent: {type: integer, description: "How much of the CPU that it wanted it has got in the last 14 s. It is left out until that has been measured."}
               slow: {type: boolean, description: "It gets far less CPU than the other nodes, so they lead its shards and answer its tickets."}
               warnings: {type: array, items: {type: string}, description: "What to put right, such as a flag that the cluster's settings overrule."}
               needs_vouch: {type: boolean, description: It has restarted and cannot prove that its disk is current.}

@@ -42,6 +42,8 @@ type Config struct {
 	Now func() (ms int64, trusted bool)
 	// Ready says why this process cannot reach the cluster. New streams are then sent elsewhere.
 	Ready func() error
+	// TooSlow, if set, says whether to send one new stream elsewhere, as this process is short of CPU.
+	TooSlow func() bool
 	// CutOff says that most nodes do not answer this process, so that a shard out of reach is likely its own fault.
 	CutOff func() bool
 	// SharedCut, if set, says that the other gateways have lost the nodes too, so that clients have nowhere better to go.
@@ -206,6 +208,7 @@ func (s *Server) cutOffNode() bool { return !s.config.Edge && s.config.CutOff() 
 var (
 	errDraining = apierr.New(apierr.Unavailable, "this server is shutting down")
 	errFull     = apierr.New(apierr.Unavailable, "this server has all the connections that it can hold")
+	errSlow     = apierr.New(apierr.Unavailable, "this server is slower than the others: connect again")
 	errOrigin   = apierr.New(apierr.Forbidden, "this page's origin may not send reports: the operator must list it")
 	errUpgrade  = apierr.New(apierr.Invalid, "%s is a WebSocket: send GET with Upgrade: websocket", wire.Path)
 )
@@ -256,6 +259,9 @@ func (s *Server) admit() *apierr.Error {
 		if err := s.config.Ready(); err != nil {
 			return apierr.New(apierr.Unavailable, "this server cannot reach the cluster: %v", err)
 		}
+	}
+	if s.config.TooSlow != nil && s.config.TooSlow() {
+		return errSlow
 	}
 	openStreams.Inc()
 	switch n := s.streams.Add(1); {

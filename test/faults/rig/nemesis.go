@@ -97,6 +97,7 @@ var faults = map[string]fault{
 	BreakNodesLink:         {0, (*Nemesis).breakNodesLink},
 	LoseZone:               {0, (*Nemesis).loseZone},
 	CutZone:                {0, (*Nemesis).cutZone},
+	SlowNode:               {0, (*Nemesis).slowNode},
 	LoseShard:              {0, (*Nemesis).loseShard},
 	EdgeChurn:              {1, (*Nemesis).churnEdges},
 	"reconnect":            {1, (*Nemesis).reconnect},

@@ -27,6 +27,8 @@ type status struct {
 	Nodes []struct {
 		Addr   string
 		Copies int
+		Leads  int
+		Slow   bool
 		Load   int `json:"load_percent"`
 	}
 	Shards []struct {

@@ -1,0 +1,24 @@
+package cpuspeed
+
+import "slices"
+
+// A process is slow when even its best speed is under slowBelow of the usual, and well when its mean is over wellAbove of it.
+const slowBelow, wellAbove = 0.8, 0.9
+
+// Usual is what a process is compared with, given the mean speeds of its kind. One that is not known counts as 0.
+//
+// It starts from the speed that two thirds of them reach, so that nobody is slow where more than a third are, or are down.
+// On a crowded machine speeds scatter widely. So it is squared: the worse that all fare, the further behind one must be.
+func Usual(means []float64) float64 {
+	if len(means) == 0 {
+		return 0
+	}
+	reached := slices.Sorted(slices.Values(means))[len(means)/3]
+	return reached * reached
+}
+
+// Slow reports whether the process has been far under the usual speed in every sample.
+func (s Speed) Slow(usual float64) bool { return s.Best > 0 && s.Best < slowBelow*usual }
+
+// Well reports whether it has been near the usual speed. A process may be neither slow nor well.
+func (s Speed) Well(usual float64) bool { return s.Mean > wellAbove*usual }

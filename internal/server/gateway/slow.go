@@ -1,0 +1,28 @@
+package gateway
+
+import (
+	"sync/atomic"
+
+	"example.com/freezeframe/internal/cluster/wayin"
+	"example.com/freezeframe/internal/lib/cpuspeed"
+)
+
+// A slow gateway still takes one new client in takenOneIn, as some may have no way to any other.
+const takenOneIn = 4
+
+// slowDoor sends new clients elsewhere while a gateway gets far less CPU than the others.
+type slowDoor struct {
+	slow    func() bool
+	arrived atomic.Uint64
+}
+
+func (d *slowDoor) turnsAway() bool { return d.slow() && d.arrived.Add(1)%takenOneIn != 0 }
+
+// slowerThanOthers compares an edge with the gateways that the nodes have told it of. So the quickest is never slow.
+func slowerThanOthers(own cpuspeed.Speed, others []wayin.Other) bool {
+	var means []float64
+	for _, other := range others {
+		means = append(means, other.Speed)
+	}
+	return own.Slow(cpuspeed.Usual(means))
+}
