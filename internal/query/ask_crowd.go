@@ -26,9 +26,16 @@ type crowdSearch struct {
 	tried   bool
 }
 
-// ifLikely is the search, in a room whose last one has found a crowd.
+// Sizes is a Rooms that can guess, without asking, which rooms have so many people that most names are a crowd's.
+type Sizes interface {
+	IsHuge(room string) bool
+}
+
+// ifLikely is the search, in a huge room and in one whose last search has found a crowd. A storm's first tickets must not
+// wait to learn that, as hundreds would meanwhile search every lane.
 func (c *crowdSearch) ifLikely(ctx context.Context) error {
-	if !c.crowded.Contains(c.split.Room) {
+	sizes, guesses := c.rooms.(Sizes)
+	if huge := guesses && sizes.IsHuge(c.split.Room); !huge && !c.crowded.Contains(c.split.Room) {
 		return nil
 	}
 	return c.refusal(ctx)

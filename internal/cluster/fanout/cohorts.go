@@ -46,6 +46,7 @@ func newSearches() *searches {
 
 // FindCohorts searches the marks of every shard, as any may have members.
 func (r *Router) FindCohorts(ctx context.Context, q query.CohortsQuestion) (*cohort.Finding, error) {
+	defer stepAsideIfSlow(ctx)()
 	if !q.Shared {
 		return r.searchCohorts(ctx, q)
 	}

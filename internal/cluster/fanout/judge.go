@@ -68,7 +68,6 @@ func (r *Router) ServeJudgements(on *rpc.Server, gate Gate) {
 		defer repay()
 		// The monitor gives up a case that keeps running out of time, and has few turns for all cases.
 		ctx = context.WithValue(ctx, noWaitForArchive{}, true)
-		ctx = context.WithValue(ctx, judging{}, true)
 		// A judgement has dozens of rounds, and between regions each would otherwise begin with a long round trip.
 		if r.Distance() > 0 {
 			ctx = r.AsOfNow(ctx)

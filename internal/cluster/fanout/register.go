@@ -121,6 +121,9 @@ func (r *Router) assign(ctx context.Context, c *command.Assign) (result command.
 
 // place takes assigned sessions to their lanes, all at once, and tells of each by its index as its lane answers.
 func (r *Router) place(ctx context.Context, c *command.Assign, assigned *command.Result, placed func(i int, at command.Address, err error)) {
+	if huge(&assigned.Room) {
+		r.large.Add(c.Room, *r.placed(c.Room, assigned.Room)) // so that a storm's first tickets already know it
+	}
 	sessions := slices.Clone(c.Sessions)
 	for _, i := range assigned.Nameless {
 		sessions[i].Unname()

@@ -3,6 +3,7 @@ package fanout
 import (
 	"context"
 	"slices"
+	"time"
 
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lane/window"
@@ -38,9 +39,18 @@ func (r *askRequest) apart() bool {
 
 type stepAsideKey struct{}
 
-// OnDearRounds returns a context under which stepAside is called before each dear round on a large room.
+// OnDearRounds returns a context under which stepAside is called before each dear round on a large room, and during a long wait for other rooms.
 func OnDearRounds(ctx context.Context, stepAside func()) context.Context {
 	return context.WithValue(ctx, stepAsideKey{}, stepAside)
+}
+
+// othersWait is more than other rooms' votes or cohorts take if they have been gathered already.
+const othersWait = 50 * time.Millisecond
+
+// stepAsideIfSlow is for a wait for other rooms, which tickets share and which has bounds of its own. A ticket that kept its turn
+// meanwhile would keep out those that need no other room, and its slowness would be taken for an overload of its own.
+func stepAsideIfSlow(ctx context.Context) (stop func() bool) {
+	return time.AfterFunc(othersWait, func() { stepAside(ctx) }).Stop
 }
 
 func stepAside(ctx context.Context) {

@@ -15,6 +15,7 @@ import (
 // that node the slow one in turn, until every copy does the work of all three.
 //
 // So a crowd's rounds on all lanes are loyal. They leave a usual copy only if it has failed, is silent or is far behind.
+// Within one region that copy is the leader, which must make the windows anyway as it seals.
 
 const (
 	hugeFrom = 32 // lanes
@@ -72,6 +73,9 @@ func (r *askRequest) kind() roundKind {
 func (p *quorumRead) orderFor(ctx context.Context, kind roundKind) map[uint32][]string {
 	switch kind {
 	case loyalRound:
+		if p.router.Distance() == 0 {
+			p.usual = p.leaders()
+		}
 		return p.loyalOrder(ctx)
 	case lightRound:
 		return p.ownFirst()
@@ -79,6 +83,17 @@ func (p *quorumRead) orderFor(ctx context.Context, kind roundKind) map[uint32][]
 		p.awaitUsual()
 		return p.order()
 	}
+}
+
+// leaders returns the copy of each shard that leads it, as far as this process knows.
+func (p *quorumRead) leaders() map[uint32]string {
+	leaders := make(map[uint32]string, len(p.tallies))
+	for shard, t := range p.tallies {
+		if len(t.copies) > 0 {
+			leaders[shard] = t.copies[0]
+		}
+	}
+	return leaders
 }
 
 // loyalOrder is order for a crowd. Which copy stands in for another does not depend on who answered first, so all processes agree.

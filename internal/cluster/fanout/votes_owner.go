@@ -46,6 +46,7 @@ type ownedVotes struct {
 
 // Votes asks the owners of some relays for their votes. Package owner says why that is enough.
 func (r *Router) Votes(ctx context.Context, q *query.VotesQuestion) (*query.Votes, error) {
+	defer stepAsideIfSlow(ctx)()
 	if !forOwners(q) {
 		votes, err := r.votesOfAllShards(ctx, q)
 		if err == nil && q.Until != 0 {

@@ -73,7 +73,16 @@ func (s *Shard) byID(id uint64) (*held, error) {
 }
 
 // byName returns a lane, or nil if there is none or it has expired.
-func (s *Shard) byName(name command.LaneName) (h *held, err error) {
+func (s *Shard) byName(name command.LaneName) (*held, error) {
+	h, err := s.holdByName(name)
+	if h == nil || s.hasExpired(h) {
+		return nil, err
+	}
+	return h, nil
+}
+
+// holdByName is byName for an expired lane too. It does not wait for the lane's lock.
+func (s *Shard) holdByName(name command.LaneName) (h *held, err error) {
 	s.mu.Lock()
 	id, found := s.ids[name]
 	if !found {
@@ -86,15 +95,13 @@ func (s *Shard) byName(name command.LaneName) (h *held, err error) {
 		s.ids[name] = id
 	}
 	s.mu.Unlock()
-	if h == nil {
-		return nil, err
-	}
+	return h, err
+}
+
+func (s *Shard) hasExpired(h *held) bool {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
-	if h.head.expired(s.LogTime()) {
-		return nil, nil
-	}
-	return h, nil
+	return h.head.expired(s.LogTime())
 }
 
 func (s *Shard) load(id uint64) (_ *held, err error) {

@@ -13,6 +13,8 @@ const (
 	precedencePerWait = 3
 	// longestGivingWay bounds a question's wait outside, so that it may hold any other lock meanwhile.
 	longestGivingWay = 500 * time.Millisecond
+	// briefGivingWay costs less than to give up a place in the node's queue and to wait for another.
+	briefGivingWay = time.Millisecond
 )
 
 // precedence has the lanes on which questions give way to Apply. Only Apply uses it.
@@ -76,12 +78,23 @@ func (s *Shard) Batch(inBatch bool) {
 	s.precedence.afterEntry()
 }
 
-// giveWay is called before a question takes the lock.
-func (l *laneLock) giveWay() {
-	if ended := l.applyFirst.Load(); ended != nil {
-		select {
-		case <-*ended:
-		case <-time.After(longestGivingWay):
-		}
+// giveWay is called before a question takes the lock. If that takes more than a moment, the rest of the wait is made in a pause.
+func (l *laneLock) giveWay(pause Pause) error {
+	ended := l.applyFirst.Load()
+	if ended == nil || closesWithin(*ended, briefGivingWay) {
+		return nil
+	}
+	return pause(func() error {
+		closesWithin(*ended, longestGivingWay)
+		return nil
+	})
+}
+
+func closesWithin(c <-chan struct{}, wait time.Duration) bool {
+	select {
+	case <-c:
+		return true
+	case <-time.After(wait):
+		return false
 	}
 }

@@ -55,7 +55,7 @@ func (s *Shard) lockAndRecall(h *held) error {
 
 // readWhole locks a lane for a question. Unless it fails, the caller unlocks it.
 func (s *Shard) readWhole(h *held) error {
-	h.mu.giveWay()
+	_ = h.mu.giveWay(unpaused) // which cannot fail
 	return s.glanceAt(h)
 }
 

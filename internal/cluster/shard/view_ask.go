@@ -46,11 +46,16 @@ func (v *view) sight(q *scan.Question) {
 	}
 }
 
-// Pause makes a wait for the archive, and can meanwhile let go of something that others need.
+// Pause makes a wait, and can meanwhile let go of something that others need.
 type Pause = func(wait func() error) error
 
-// Unpaused is the Pause of a caller who holds nothing.
-func Unpaused(wait func() error) error { return wait() }
+// Pauses has one for each thing that a question may have to wait long for.
+type Pauses struct{ Archive, Apply Pause }
+
+// Unpaused is for a caller who holds nothing.
+var Unpaused = Pauses{Archive: unpaused, Apply: unpaused}
+
+func unpaused(wait func() error) error { return wait() }
 
 // Ask puts a question to a lane.
 func (s *Shard) Ask(name command.LaneName, q *scan.Question) (*scan.Answer, error) {
@@ -63,10 +68,13 @@ func (s *Shard) Ask(name command.LaneName, q *scan.Question) (*scan.Answer, erro
 
 // AskEach adds a lane's answers to some sums. It fails only for a reason that all of them share.
 // Once ctx ends, it reads no more blocks and starts no more parts of a question.
-func (s *Shard) AskEach(ctx context.Context, name command.LaneName, sums []*Sum, pause Pause) error {
+func (s *Shard) AskEach(ctx context.Context, name command.LaneName, sums []*Sum, pauses Pauses) error {
 	return s.read(func() error {
-		h, err := s.byName(name)
-		if h == nil {
+		h, err := s.holdByName(name)
+		if h != nil {
+			err = h.mu.giveWay(pauses.Apply)
+		}
+		if err != nil || h == nil || s.hasExpired(h) {
 			return cmp.Or(err, ErrNoLane)
 		}
 		v, givenUp := spareViews.Get().(*view), ctx.Err
@@ -75,7 +83,7 @@ func (s *Shard) AskEach(ctx context.Context, name command.LaneName, sums []*Sum,
 			if sum.Err != nil {
 				continue
 			}
-			v.shard, v.held, v.number, v.givenUp, v.pause = s, h, name.Number, givenUp, pause
+			v.shard, v.held, v.number, v.givenUp, v.pauses = s, h, name.Number, givenUp, pauses
 			if err := v.addTo(sum); err != nil {
 				sum.Err = s.explain(err)
 			}

@@ -74,7 +74,9 @@ type nominator struct {
 	contest   *fault.Contest
 	airtimes  map[window.Stream]episode.Airtime
 	attendees []attendee // by slot
-	entries   int
+	// skipped has, by slot, the sessions that cannot be nominated. It may be nil.
+	skipped []bool
+	entries int
 	// watchedMs is by step.
 	watchedMs []int64
 }
@@ -94,10 +96,38 @@ func newNominator(q *TollQuestion, sessions int) *nominator {
 	return n
 }
 
+func (n *nominator) concerns(slot uint32) bool {
+	return int(slot) < len(n.attendees) && (n.skipped == nil || !n.skipped[slot])
+}
+
+// skipListed leaves out those who cannot have had a gap, as they never took in nothing after they had taken in something.
+// That is nearly everybody, and takes a small part of what their visits would.
+func (n *nominator) skipListed(sets []*summary.Set) {
+	type bounds struct{ firstFull, lastEmpty int64 }
+	bySlot := slices.Repeat([]bounds{{clock.Always.To, clock.Always.From}}, len(n.attendees))
+	for _, set := range sets {
+		set.Watching.Near(n.around(), func(run *summary.Interval) bool {
+			if int(run.Slot) >= len(bySlot) {
+				return true
+			}
+			if b := &bySlot[run.Slot]; len(set.Shapes[run.ID].Streams) > 0 {
+				b.firstFull = min(b.firstFull, run.From)
+			} else {
+				b.lastEmpty = max(b.lastEmpty, run.From)
+			}
+			return true
+		})
+	}
+	n.skipped = make([]bool, len(bySlot))
+	for slot, b := range bySlot {
+		n.skipped[slot] = b.lastEmpty < b.firstFull
+	}
+}
+
 func (n *nominator) each(list *summary.Intervals, do func(*attendee, *summary.Interval)) {
 	ends := n.Need().Ends
 	list.Near(n.around(), func(one *summary.Interval) bool {
-		if one.ReadBy(ends) && int(one.Slot) < len(n.attendees) {
+		if one.ReadBy(ends) && n.concerns(one.Slot) {
 			do(&n.attendees[one.Slot], one)
 		}
 		return n.entries < mostEntries

@@ -30,7 +30,8 @@ type TollQuestion struct {
 	Budget int64 `cbor:",omitempty"`
 	// Victims asks for those who lost time to the first fault, in place of all the totals.
 	Victims bool
-	// Unlisted asks for only what sessions lost while they listed no track. A lane of release 4.0.0 knows it by its old name.
+	// Unlisted asks for only what sessions lost while they listed no track, and the totals may then lack those who lost nothing.
+	// A lane of release 4.0.0 knows it by its old name.
 	Unlisted bool `cbor:"Reconnections,omitempty"`
 }
 

@@ -77,7 +77,11 @@ type Settle func(_ Senders, _ Revisit, late func() error) (*Toll, error)
 func (q *TollQuestion) Read(lane Lane, sets []*summary.Set) Settle {
 	r := lane.Roster()
 	t := &tollTaker{nominator: newNominator(q, r.Len()), toll: &Toll{ByFault: make([]Totals, len(q.Faults)+1)}}
-	for _, s := range summary.Within(sets, q.Need().Ends) {
+	sets = summary.Within(sets, q.Need().Ends)
+	if onlyGaps := q.Unlisted && !q.Everybody && len(q.Streams)+len(q.Faults) == 0; onlyGaps {
+		t.skipListed(sets)
+	}
+	for _, s := range sets {
 		if s.Decoded() {
 			t.sealed = append(t.sealed, s)
 		} else {
@@ -85,7 +89,7 @@ func (q *TollQuestion) Read(lane Lane, sets []*summary.Set) Settle {
 		}
 	}
 	for slot := range uint32(len(t.attendees)) {
-		if !r.Vacant(slot) {
+		if t.concerns(slot) && !r.Vacant(slot) {
 			t.attendees[slot].Participant, t.attendees[slot].Tags = r.Participant(slot), r.Tags(slot)
 		}
 	}

@@ -36,7 +36,7 @@ func TestATollLeavesTheSealedWindowsUntilItHasLetGoOfTheLane(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	q := &TollQuestion{Span: span, Unlisted: true}
+	q := &TollQuestion{Span: span}
 	if q.Grid, err = SummaryGrid(span); err != nil {
 		t.Fatal(err)
 	}
