@@ -48,6 +48,11 @@ type ownedVotes struct {
 func (r *Router) Votes(ctx context.Context, q *query.VotesQuestion) (*query.Votes, error) {
 	defer stepAsideIfSlow(ctx)()
 	if !forOwners(q) {
+		if q.Incident && q.Until != 0 {
+			if votes := r.votesWhileOpen(ctx, q); votes != nil {
+				return votes, nil
+			}
+		}
 		votes, err := r.votesOfAllShards(ctx, q)
 		if err == nil && q.Until != 0 {
 			r.heedWatermarks(ctx, votes.Evidence, q.Until)
