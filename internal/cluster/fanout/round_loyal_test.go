@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -137,4 +138,34 @@ func TestALightRoundGoesToTheNodesOwnCopiesUnlessTheyAreBehind(t *testing.T) {
 		}
 		time.Sleep(hedgeAfter)
 	})
+}
+
+func TestACrowdsProbesGoToTheLeaders(t *testing.T) {
+	copies := ring(3, 3)
+	bubble.Test(t, func(t *testing.T) {
+		r := &Router{peers: new(rpc.Client)}
+		r.moments = newMoments(func(shard uint32) []string { return copies[shard] }, func(addr string) (map[uint32]multiraft.Known, error) {
+			k := multiraft.Known{Self: placement.ReplicaID(addr[len(addr)-1]), Voters: 3, Index: 1000, Applied: 1000}
+			return map[uint32]multiraft.Known{0: k, 1: k, 2: k}, nil
+		})
+		for shard, order := range r.readQuorum(t.Context(), firstShards(3)).orderFor(t.Context(), loyalRound) {
+			if order[0] != copies[shard][0] {
+				t.Errorf("shard %d, which %s leads, is asked in the order %v", shard, copies[shard][0], order)
+			}
+		}
+	})
+}
+
+func TestATicketStepsAsideOnlyIfOtherRoomsAreSlow(t *testing.T) {
+	for wait, want := range map[time.Duration]bool{othersWait / 2: false, 2 * othersWait: true} {
+		bubble.Test(t, func(t *testing.T) {
+			var stepped atomic.Bool
+			stop := stepAsideIfSlow(OnDearRounds(t.Context(), func() { stepped.Store(true) }))
+			time.Sleep(wait)
+			stop()
+			if time.Sleep(time.Second); stepped.Load() != want {
+				t.Errorf("after a wait of %v it has stepped aside: %t", wait, !want)
+			}
+		})
+	}
 }

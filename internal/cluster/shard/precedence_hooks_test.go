@@ -13,3 +13,9 @@ func (s *Shard) HoldLane(id uint64, during func()) error {
 	during()
 	return nil
 }
+
+// GivesWay reports whether a lane's questions wait for Apply.
+func (s *Shard) GivesWay(id uint64) bool {
+	h, _ := s.byID(id)
+	return h.mu.applyFirst.Load() != nil
+}

@@ -8,7 +8,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane/scan"
 )
 
 func TestQuestionsDoNotComeBetweenTheReportsOfAnEntry(t *testing.T) {
@@ -49,4 +51,36 @@ func TestQuestionsDoNotComeBetweenTheReportsOfAnEntry(t *testing.T) {
 		t.Errorf("%d questions were answered during an entry of %d reports", between, parts)
 	}
 	awaitMore()
+}
+
+func TestAQuestionThatWaitsLongForApplyLetsGoOfItsPlace(t *testing.T) {
+	s := open(vfs.NewMem(), time.Hour)
+	defer s.Close()
+	at := places(s)[0].Address
+	paused := make(chan struct{})
+	pauses := shard.Unpaused
+	pauses.Apply = func(wait func() error) error {
+		select {
+		case paused <- struct{}{}:
+		default:
+		}
+		return wait()
+	}
+	var others sync.WaitGroup
+	defer others.Wait()
+	err := s.HoldLane(at.Lane, func() {
+		others.Go(func() { must(s.Apply(2, reports(at, spoken(start, 0, false, 0)))) })
+		for !s.GivesWay(at.Lane) {
+			time.Sleep(time.Millisecond)
+		}
+		others.Go(func() { must(0, s.AskEach(t.Context(), lane, []*shard.Sum{{Question: new(scan.Question)}}, pauses)) })
+		select {
+		case <-paused:
+		case <-time.After(time.Minute):
+			t.Error("the question has kept its place")
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
 }

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"sync"
@@ -19,6 +20,9 @@ import (
 // The turns suit work of the usual cost, and several gateways share the nodes that do it. So a room may lose a turn each time
 // that work which had one is slow or refused for overload, and gets it back when some is done quickly. What the nodes cannot do is
 // then refused here, at once and for nothing, and they finish what they begin.
+//
+// One stall makes all the work that is under way slow, and tells no more than the first of it does. So that work together
+// leaves the room as many turns as would have made it quick. Only work that begins after that can take more away.
 type gate struct {
 	work  string // plural, for refusals and metrics
 	limit admission
@@ -37,6 +41,9 @@ type roomQueue struct {
 	present int
 	// lost counts the turns that stay taken though no work has them.
 	lost int
+	// cutAt is when the work that is losing turns first did, and cutFrom how many the room had then.
+	cutAt   time.Time
+	cutFrom int
 	// refused is when the queue last turned work away.
 	refused time.Time
 }
@@ -57,6 +64,8 @@ const (
 	queuesInAll = 4
 	// leastTurns are never lost. They keep a node at work while one request is in the network.
 	leastTurns = 4
+	// deepestCut is the share of its turns that a room keeps after work that has told nothing of how long it needs.
+	deepestCut = 0.25
 	// slowWork loses a turn, well before any is refused, and quickWork wins one back. Tickets on a busy cluster of many
 	// nodes take half a second however few they are, so that must count as quick.
 	quickWork, slowWork = 550 * time.Millisecond, 800 * time.Millisecond
@@ -142,7 +151,7 @@ func (g *gate) leave(room string, q *roomQueue, took time.Duration, outcome erro
 	defer g.mu.Unlock()
 	strained := apierr.Is(outcome, apierr.Overloaded) || outcome == nil && took > slowWork
 	switch {
-	case g.limit.adapts && strained && q.open() > leastTurns:
+	case g.limit.adapts && strained && q.open() > q.turnsAfter(took, outcome):
 		q.lost++
 		return
 	case outcome == nil && took < quickWork && q.lost > 0:
@@ -150,6 +159,18 @@ func (g *gate) leave(room string, q *roomQueue, took time.Duration, outcome erro
 		<-q.turns
 	}
 	<-q.turns
+}
+
+// turnsAfter returns how many turns the room is left with by some work that was strained.
+func (q *roomQueue) turnsAfter(took time.Duration, outcome error) int {
+	if now := time.Now(); !now.Add(-took).Before(q.cutAt) {
+		q.cutAt, q.cutFrom = now, q.open()
+	}
+	share := deepestCut
+	if outcome == nil {
+		share = max(share, quickWork.Seconds()/took.Seconds())
+	}
+	return max(leastTurns, int(share*float64(q.cutFrom)))
 }
 
 func (q *roomQueue) open() int { return cap(q.turns) - q.lost }
@@ -237,11 +258,12 @@ func (g *gate) refuses(room string) bool {
 	return q != nil && q.isRefusing()
 }
 
+// queueFor is the whole queue until work has been refused, as what a stall has left waiting can still be done in time.
 func (g *gate) queueFor(q *roomQueue) int {
-	queue := g.limit.queue
-	if g.limit.shortQueue > 0 && q.isRefusing() {
-		queue = g.limit.shortQueue
+	if !q.isRefusing() {
+		return g.limit.queue
 	}
+	queue := cmp.Or(g.limit.shortQueue, g.limit.queue)
 	// The queue shrinks faster than the turns, because slow work has less time to spare for it.
 	share := float64(q.open()) / float64(cap(q.turns))
 	return int(math.Ceil(float64(queue) * share * share))

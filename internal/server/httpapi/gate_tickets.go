@@ -11,6 +11,7 @@ import (
 // A turn stands for a share of the CPU. So a ticket holds none while it only waits for the network: before it is heard, for
 // the other regions to say how far their logs are, and afterwards, for its final verdict to be stored.
 // One that asks something dear of a large room gives its turn up too. The nodes' queue for such questions then bounds it.
+// So does one that has waited long for other rooms' votes or cohorts, which are gathered once for all tickets.
 
 type turnKey struct{}
 

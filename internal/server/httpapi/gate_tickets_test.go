@@ -109,3 +109,29 @@ func TestANodeCarriesItsThirdOfAStormAtHalfASecondATicketAlsoAfterAnOverload(t *
 		}
 	})
 }
+
+func TestOneStallOfASecondHasNoTicketRefused(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const perSecond, seconds, usual = 740, 4, 60 * time.Millisecond
+		g := newGate("tickets", admission{turns: ticketTurns(32), queue: 1024, shortQueue: 1024, adapts: true, wait: 1300 * time.Millisecond})
+		resumes := time.Now().Add(time.Second)
+		var refused atomic.Int64
+		var storm sync.WaitGroup
+		for range seconds * perSecond {
+			storm.Go(func() {
+				err := g.pass(t.Context(), "keynote", func() error {
+					time.Sleep(max(0, time.Until(resumes)) + usual)
+					return nil
+				})
+				if err != nil {
+					refused.Add(1)
+				}
+			})
+			time.Sleep(time.Second / perSecond)
+		}
+		storm.Wait()
+		if refused.Load() > 0 {
+			t.Errorf("%d tickets were refused", refused.Load())
+		}
+	})
+}
