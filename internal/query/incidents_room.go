@@ -82,7 +82,7 @@ func (q *inquest) sharedIn(ctx context.Context, c incident.Case) ([]verdict.Shar
 		}
 	}
 	found := rules.FaultsIn(heard)
-	return found.Episodes(), parts.rooms, h.span, nil
+	return found.Proven(), parts.rooms, h.span, nil
 }
 
 // roomParts returns those of the faults in a room's slice that are wanted.

@@ -16,6 +16,7 @@ var nearRelaySuspect = suspect{part: rival, marks: []mark{
 
 // The viewer's relay can fail one stream and spare the rest, and go on answering checks. A downlink does neither.
 var viewersRelaySuspect = suspect{part: viewersRelay, marks: []mark{
+	{"long-report-unwitnessed", ruleLeftOver, downlink, hidden(leftOver, partlyUnwitnessed)},
 	{"clock-strays", ruleClockStrays, downlink, hidden(viewersClockStrays)},
 	{"viewer-was-answered", ruleAnswered, downlink, seen(outage, not(viewerLostPacketsFirst), not(viewerQueued), viewerAnswered)},
 	{"link-carried-the-rest", ruleOneStreamLossy, downlink, seen(not(viewersOwnWayFailed), gotOtherSenders, speechLost, packetsLost, not(hasPeers))},
@@ -34,5 +35,6 @@ var viewersRelaySuspect = suspect{part: viewersRelay, marks: []mark{
 	{"relay-unnamed", ruleRelayUnnamed, ownLink | audienceLinks, hidden(noRelayNamed, unnamedRelayFits)},
 	{"witnesses-moved-too", ruleMovedTogether, localRelay, seen(viewerArrived, not(blamesViewersRelay), witnessesLeftBlamedRelay, not(lostBeforeTheNewRelay))},
 	{"later-relay-failed", ruleContested, anyRelay, seen(blamesSendersRelay, senderOnOtherRelay, laterRelayMayHaveFailed)},
+	{"failed-beyond-a-stall", ruleContested, uplink, seen(restsOnStall, sendersRelayAcquitted, senderOnOtherRelay, viewersRelayFailedMeanwhile)},
 	{"lost-further-on", ruleLostMore, uplink, seen(lostMoreThanTheSender, anyOf(not(viewerQueued), senderOnOtherRelay))},
 }}
