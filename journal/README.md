@@ -100,6 +100,7 @@ Their figures cannot be measured again on the very same code.
 - [owners-of-votes](owners-of-votes.md): A ticket asks the owner of a relay's votes, and not every shard.
 - [ticket-cpu](ticket-cpu.md): Where a ticket's CPU goes.
 - [ticket-path](ticket-path.md): A first round finds the lanes that the later ones need, and what a ticket costs on its way there.
+- [waits-on-a-million](waits-on-a-million.md): A ticket on a million waited in queues and behind timelines, and what ended each wait.
 - [ticket-tail](ticket-tail.md): What made the slowest tickets slow at the peak.
 - [ticket-shapes](ticket-shapes.md): What tickets cost in galleries, under reused ids and on old keynotes.
 - [storm-on-a-million](storm-on-a-million.md): What a storm of tickets costs in a room of a million.

@@ -1,0 +1,71 @@
+# What a ticket on a million waits for
+
+## The problem
+
+With [the panel](panel.md), judging a ticket on a million took about 2 ms, and yet 67 to 98% of 100,000 a minute were refused. Each held one of its room's turns for about a second, and nobody had measured why.
+
+## How it was measured
+
+A throwaway build added up the wall time of some thirty stages, by the kind of question. It ran at the real size on an idle machine of 32 cores, and on a model of that on 10 cores:
+
+```sh
+freezeframe bench --participants 300000 --keynote 285000 --join-in-ramp --pack 100 --edges 2 --node-flag=--lane-size=4700 --ramp 30s --warmup 30s --tickets 36000 --seed 71
+```
+
+The model has the million's 61 lanes. Its build also had the thresholds of the panel and of a crowd of namesakes lowered, as tickets on 285,000 otherwise take other ways than on a million. My first runs lacked that, and showed two rounds that a million does not have.
+
+This is a ticket's 671 ms in an overload of `d1b420a2`, with lanes of the usual size and 60,000 tickets a minute:
+
+| waiting for | ms |
+| --- | --- |
+| a turn at the gateway | 261 |
+| rounds on all lanes: the census, a name, a second count, the person's other times | 351 |
+| rounds on the panel | 49 |
+| all else, the rules included | 10 |
+
+So it was the rounds on all lanes, but not for the reason that I had expected. The copies' catching up was 169 s of the run's waits, and the lanes' locks 79 s. **The node's queue for questions was 5,186 s.**
+
+## The causes
+
+1. **A census queued anew for each lane,** and each time behind every later round of other tickets.
+2. **A timeline stopped the log.** Its toll took 63 ms in each lane on average, and most of its work was under the lane's lock. Apply waited for that, all questions on the lane waited behind Apply, and they kept their places in the queue meanwhile.
+3. **A typed ticket asked every lane for its person's other times,** and the person's lane made everybody's windows to answer. That was why lanes outside the panel kept their windows up.
+4. **A storm's first typed tickets searched all lanes,** as nothing said that the room's names are a crowd's until one search had ended. At the real size 400 did, for 1.2 to 1.6 s each.
+5. **One stall cost a room all its turns.** Each slow ticket took one away, a stall makes all 256 slow, and the queue shrank with the square of what was left.
+6. **The machine was full.** One timeline a second was a fifth of the nodes' CPU. And the monitor added up the totals of all relays every 2 s, only to find that they were not settled yet.
+
+## What changed
+
+The first five rows were measured only together. On the model they took a ticket's mean time in its gateway from 55 to 23 ms, and the p99 of each 5 s from between 238 and 918 ms to between 132 and 307.
+
+| change | its own gain, on the model |
+| --- | --- |
+| once one lane of a request has had a place, its others go first | |
+| a census, and any question on a scope, goes to the judge's own copies while they are current | CBOR of the lanes' answers from 4.6 to under 2.1 CPU-seconds in 30 s |
+| the other times go to the person's lane alone, which works them out from that session's reports | that round from 23 ms to 0.6 |
+| a toll reads sealed windows after it has let go of the lane, and then takes the lock again for the chosen reports | CPU under the lock from 4.8 to 2.4 s |
+| timelines and tolls make the unsealed windows in slices, as probes did | |
+| the totals are read only once their watermark has passed | about 9 CPU-seconds of 160, and a spike in the tickets' waits every 2 s |
+| a timeline's toll skips those who never stopped listing a track | from 5.5 to 1.5 CPU-seconds, and 8 MB of hashes less for each timeline on a million |
+| a crowd's pages go to the leaders, which make those windows anyway as they seal | Not measured apart. It replaces the monitor's own way to the leaders |
+| a huge room's names are sought in the panel first, and a registration tells its gateway that the room is huge | no search of all lanes in the storm's first seconds |
+| a question gives up its place once it has waited 1 ms for Apply, and a ticket its turn once it has waited 50 ms for other rooms | Not measured apart |
+| the tickets that are under way together cut the turns only to what would have made them quick | on simulated time, a stall of a second has none refused, in place of 89 |
+
+| tried or weighed | why not |
+| --- | --- |
+| a census every 50 ms in place of 25 | At the real size it refused 28 and 16% against 21 and 10%, on the two seeds whose runs had a quiet host. The lanes' work is by the ticket, and not by the batch |
+| tickets and pages on different copies | It hides the long hold and does not end it, and a judge could then not read its own copies |
+| a calendar of debts that reaches back to the stragglers | It would save about 1.3% of the nodes' CPU, for half a megabyte in each lane that is asked |
+
+## What the panel has not replaced
+
+| | why it stays |
+| --- | --- |
+| batched rounds | They are the census |
+| loyal rounds | Timelines read everybody, and so do the probes of a room of up to 65,536 |
+| the storm's counts of sealed reports | Every ticket still counts every lane's |
+| each shard's index of names | It serves the panel's search too, and a rare name must be sought among everybody |
+| passing tickets to three judges | A census from own copies needs a node |
+
+**A census still visits every lane,** at about 17 µs each, or 1 ms a ticket on a million. That is the one part of a ticket that grows with the room.
