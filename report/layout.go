@@ -198,23 +198,18 @@ func (l *Layout) Fill(r *Report, row *Row) {
 	*r = l.Shape
 	r.Seq, r.T, r.Dur, r.Hidden, r.Last = row.Seq, row.T, row.Dur, row.Hidden, row.Last
 	r.Clock, r.Sent, r.Received = copyInto(clock, row.Clock()), copyInto(sent, r.Sent), copyInto(received, r.Received)
-	own, extra := r.numbers(), r.extraNumbers()
-	row.resolve(own[:])
-	row.resolve(extra[:])
+	// This names all that eachNumber visits, which is twice as fast. A ticket fills a thousand reports.
+	r.RTT, r.UplinkKbps, r.Responses, r.UnheardMs = row.At(r.RTT), row.At(r.UplinkKbps), row.At(r.Responses), row.At(r.UnheardMs)
 	for i := range r.Sent {
-		numbers := r.Sent[i].numbers()
-		row.resolve(numbers[:])
+		t := &r.Sent[i]
+		t.Packets, t.Lost, t.Frames, t.Kbps = row.At(t.Packets), row.At(t.Lost), row.At(t.Frames), row.At(t.Kbps)
 	}
 	for i := range r.Received {
-		numbers := r.Received[i].numbers()
-		row.resolve(numbers[:])
-	}
-}
-
-// resolve replaces numbers of a layout's Shape with their values.
-func (r *Row) resolve(numbers []*Num) {
-	for _, n := range numbers {
-		*n = r.At(*n)
+		t := &r.Received[i]
+		t.Packets, t.Lost, t.Jitter = row.At(t.Packets), row.At(t.Lost), row.At(t.Jitter)
+		t.FramesReceived, t.FramesDecoded = row.At(t.FramesReceived), row.At(t.FramesDecoded)
+		t.Freezes, t.FreezeMs = row.At(t.Freezes), row.At(t.FreezeMs)
+		t.ConcealedMs, t.SilentConcealedMs = row.At(t.ConcealedMs), row.At(t.SilentConcealedMs)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/rules"
 	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/query/ticketparse"
@@ -97,7 +98,8 @@ func troublesBeside(judged clock.Span, times []clock.Span) (troubles []clock.Spa
 // episodesDuring returns what the subject's person lost at another time. Like a verdict's first round, it asks for the room's usual senders too.
 func (d *Service) episodesDuring(ctx context.Context, s *subject, span clock.Span) ([]verdict.Episode, error) {
 	stage, _ := d.stages.Get(s.id)
-	room := foreseen{people: append([]string{s.participant}, stage...), ends: rules.Reads(span)}
+	room := foreseen{people: append([]string{s.participant}, stage...), ends: rules.Reads(span), memory: account.NewMemory()}
+	defer room.memory.Release()
 	room.rounds = rounds(func(question *scan.Question) (*scan.Answer, error) {
 		if question.Windows != nil {
 			question.Late = &room.ends // which has it batched with the rounds of other tickets

@@ -18,7 +18,9 @@ import (
 // rounds is a rules.Room that puts every question to the lanes.
 type rounds func(*scan.Question) (*scan.Answer, error)
 
-func (ask rounds) Round(q rules.Question) (rules.Answer, error) {
+func (ask rounds) Round(q rules.Question) (rules.Answer, error) { return ask.roundIn(nil, q) }
+
+func (ask rounds) roundIn(memory *account.Memory, q rules.Question) (rules.Answer, error) {
 	question := &scan.Question{Windows: q.Windows, Sessions: q.Sampled, Whole: q.Juror}
 	if len(q.People) > 0 {
 		question.Accounts = &scan.AccountsQuestion{Participants: q.People, Ends: q.Ends}
@@ -32,7 +34,7 @@ func (ask rounds) Round(q rules.Question) (rules.Answer, error) {
 	case answer.Windows == nil:
 		answer.Windows = new(window.Answer)
 	}
-	return rules.Answer{Accounts: answer.Accounts.Unpack(), Windows: answer.Windows}, nil
+	return rules.Answer{Accounts: answer.Accounts.UnpackIn(memory), Windows: answer.Windows}, nil
 }
 
 // inHalves answers a question that was too large as a whole, without the people who are too large to read alone.
@@ -87,13 +89,15 @@ type foreseen struct {
 	whole bool
 	// seconds is for a search for shared episodes, and nil for anything else.
 	seconds *timeline.Seconds
+	// memory is where reports are unpacked, if it is set.
+	memory *account.Memory
 }
 
 func (f foreseen) Round(q rules.Question) (answer rules.Answer, err error) {
 	// What a large room's search foresees is cut down to its own needs. A juror needs all of their own reports, and of the windows.
 	forJuror := q.Juror != "" && !f.whole && (q.Windows != nil || slices.Contains(q.People, q.Juror))
 	if forJuror || !f.holds(q.People, q.Ends) {
-		return f.rounds.Round(q)
+		return f.roundIn(f.memory, q)
 	}
 	if q.Windows != nil {
 		answer.Windows, err = f.windows(q.Windows)
@@ -116,7 +120,7 @@ func (f foreseen) accountsOf(participants []string, ends clock.Span) []account.A
 			}
 		}
 	}
-	return found.Unpack()
+	return found.UnpackIn(f.memory)
 }
 
 // rowsEnding returns those of some rows that end in a span. It copies them only if they do not follow each other.
@@ -149,8 +153,8 @@ type staging struct {
 	note func(senders []string)
 }
 
-func (d *Service) roomFor(ctx context.Context, h *hearing) rules.Room {
-	room := foreseen{people: h.first.people, ends: rules.Reads(h.span), accounts: h.first.Accounts, rounds: func(q *scan.Question) (*scan.Answer, error) {
+func (d *Service) roomFor(ctx context.Context, h *hearing, memory *account.Memory) rules.Room {
+	room := foreseen{people: h.first.people, ends: rules.Reads(h.span), accounts: h.first.Accounts, memory: memory, rounds: func(q *scan.Question) (*scan.Answer, error) {
 		return h.ask(ctx, q)
 	}}
 	var asked rules.Room = room

@@ -121,11 +121,11 @@ func (v *viewing) measureAbsences(from *Sender, suspect bool) {
 			// With others still coming, the app may have chosen them in place of a sender who is well again.
 			due = from.sendingOf(v.Stream).on
 			if !nothingElse {
-				due = due.minus(from.timesOf(v.Stream).heard)
+				due = due.minus(from.timesOf(v.Stream).heard())
 			}
 		}
 		if from != nil {
-			due = unite(slices.Concat(due, from.timesOf(v.Stream).stranded))
+			due = unite(slices.Concat(due, from.timesOf(v.Stream).stranded()))
 		}
 		own, due = unite(own).minus(unite(slices.Concat(off, sparse))), due.bridge(VagueErrMs).within(whole).minus(unite(own))
 		if v.Kind != report.Audio {
@@ -307,7 +307,7 @@ func (q *Search) prolongWhileStranded(s *Episode, grid *window.Grid, all []windo
 		}
 	}
 	for _, stream := range s.streams {
-		unanswered := from.sendingOf(stream).on.bridge(VagueErrMs).minus(from.timesOf(stream).heard)
+		unanswered := from.sendingOf(stream).on.bridge(VagueErrMs).minus(from.timesOf(stream).heard())
 		if lost := unanswered.at(rest.From).Intersect(rest); lost.Length() > keyFrameMs {
 			s.add(Loss{Stream: stream, Span: lost, LostMs: lost.Length(), Unlisted: Removed})
 		}
@@ -333,7 +333,7 @@ func (q *Search) strandedSender(sources []window.Source, span clock.Span) (*Stra
 	for _, who := range senders {
 		from := q.Senders[who]
 		for _, stream := range from.streams(span) {
-			if from.timesOf(stream).stranded.Overlap(span) > connectMs {
+			if from.timesOf(stream).stranded().Overlap(span) > connectMs {
 				a := from.SessionAt(span)
 				return &Stranded{Session: &a.Session, Relay: linkOf(a, span, true).Relay}, nil
 			}

@@ -46,7 +46,7 @@ func Airtimes(accounts []account.Account, during clock.Span, grid *window.Grid, 
 		return Airtime{
 			Off:      unite(append(off, sparse...)).within(part),
 			Unmade:   unmade.bridge(VagueErrMs).within(part),
-			Stranded: s.timesOf(stream).stranded.within(part),
+			Stranded: s.timesOf(stream).stranded().within(part),
 		}
 	}
 }

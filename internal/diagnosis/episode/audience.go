@@ -227,7 +227,7 @@ func newSpike(series *window.Series, run []window.Cell, grid *window.Grid) spike
 // An audience's counts do not tell a picture's outage from its freeze, so for a sender without speech their own word must.
 func (q *Search) wentWithItsSender(g *spike) bool {
 	from := q.Senders[g.From]
-	return from != nil && g.Kind == report.Video && g.harmPercent >= 100-deficitPercent && 2*from.timesOf(g.Stream).stranded.Overlap(g.Span) > g.Span.Length()
+	return from != nil && g.Kind == report.Video && g.harmPercent >= 100-deficitPercent && 2*from.timesOf(g.Stream).stranded().Overlap(g.Span) > g.Span.Length()
 }
 
 // audienceEpisodes joins the spikes of each sender on each relay into episodes, and returns the weightiest in the span.

@@ -52,7 +52,7 @@ func (s *Episode) describe(watched []*viewing) {
 	slides := 0
 	evident, listed := s.evident()
 	for _, l := range s.Losses {
-		all = append(all, l.Span)
+		all = appendSpan(all, l.Span)
 		if !listed && l.Unlisted != 0 {
 			network = append(network, l.Span)
 		}
@@ -67,10 +67,10 @@ func (s *Episode) describe(watched []*viewing) {
 				slides++
 			}
 			if heavy {
-				all = append(all, b.span.Intersect(evident))
+				all = appendSpan(all, b.span.Intersect(evident))
 			}
 			if b.Kind == report.Audio || b.short() || b.Loss() != symptom.Fine {
-				network = append(network, b.span)
+				network = appendSpan(network, b.span)
 			}
 			s.ErrMs = max(s.ErrMs, min(int64(b.report.At.Err), window.Blur))
 			s.Coarse = s.Coarse || b.Dur > vagueDurMs

@@ -1,7 +1,6 @@
 package episode
 
 import (
-	"cmp"
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/stat"
@@ -52,10 +51,14 @@ func (o *output) slides() bool { return o.frames < symptom.SlideshowFPS*1000 }
 func (s *Sender) findOutput(stream window.Stream) (all []output) {
 	find := s.finder(stream)
 	for _, a := range s.accounts {
+		read := cameraIn
 		if stream.Kind == report.Screen {
-			all = append(all, starvedScreenIn(a, find)...)
+			read = starvedScreenIn
+		}
+		if own := read(a, find); all == nil {
+			all = own
 		} else {
-			all = append(all, cameraIn(a, find)...)
+			all = append(all, own...)
 		}
 	}
 	return all
@@ -97,7 +100,9 @@ func cameraIn(a *account.Account, find finder) (all []output) {
 		if !known {
 			continue
 		}
-		o.usual = cmp.Or(stat.Median(free), stat.Median(held))
+		if o.usual = stat.Median(free); o.usual == 0 {
+			o.usual = stat.Median(held)
+		}
 		// Not every browser says what limits it.
 		squeezed = o.limited == 0 && 3*o.frames <= o.usual && (squeezed || strainedNear(a, i, floor))
 		if squeezed {
@@ -232,10 +237,10 @@ func (s *Episode) UnmadeBy(from *Sender) Unmade {
 
 // cutBack returns when a camera sent far less than before, as it does without its top layer. With no count of frames, few packets are enough.
 func (s *Sender) cutBack(stream window.Stream) spans {
-	if s == nil {
+	if s == nil || stream.Kind != report.Video {
 		return nil
 	}
-	return s.timesOf(stream).cut
+	return s.timesOf(stream).cut()
 }
 
 func (s *Sender) findCutBack(stream window.Stream) spans {
@@ -265,7 +270,7 @@ func (s *Sender) findCutBack(stream window.Stream) spans {
 }
 
 func (s *Sender) countsNoFrames(stream window.Stream) bool {
-	return s != nil && s.timesOf(stream).framesUnknown
+	return s != nil && s.timesOf(stream).framesUnknown()
 }
 
 func (s *Sender) neverCountsFrames(stream window.Stream) bool {

@@ -143,12 +143,13 @@ func firstOf[T any](items []T, n int, lesser func(T) bool) (kept []T) {
 	return kept
 }
 
-// lossesOf places each sample's loss in its interval: against the loss that follows, or else the one before.
-func (v *viewing) lossesOf(doubtful bool) (losses []Loss) {
+// appendLosses places each sample's loss in its interval: against the loss that follows, or else the one before.
+func (v *viewing) appendLosses(losses []Loss, doubtful bool) []Loss {
 	v.eachRun(func(run []sample) {
 		if (v.doubtful.Overlap(run[0].span) > 0) != doubtful {
 			return
 		}
+		losses = slices.Grow(losses, len(run))
 		for i := range run {
 			b, span := &run[i], run[i].span
 			switch {
@@ -193,7 +194,7 @@ func touched(viewings []*viewing, counts func(*sample) bool) spans {
 func cluster(viewings []*viewing, doubtful bool) (episodes []*Episode) {
 	var losses []Loss
 	for _, v := range viewings {
-		losses = append(losses, v.lossesOf(doubtful)...)
+		losses = v.appendLosses(losses, doubtful)
 	}
 	if len(losses) == 0 {
 		return nil
@@ -201,12 +202,16 @@ func cluster(viewings []*viewing, doubtful bool) (episodes []*Episode) {
 	slices.SortStableFunc(losses, func(a, b Loss) int { return cmp.Compare(a.Span.From, b.Span.From) })
 	lossy := touched(viewings, func(b *sample) bool { return b.Loss() != symptom.Fine })
 	var s *Episode
-	for _, l := range losses {
+	for i, l := range losses {
 		if s == nil || !bridged(clock.Span{From: s.Span.To, To: l.Span.From}, lossy) {
-			s = &Episode{From: l.From, Viewer: viewings[0].account, Doubtful: doubtful}
+			// Each loss is added where it lies already.
+			s = &Episode{From: l.From, Viewer: viewings[0].account, Doubtful: doubtful, Losses: losses[i:i]}
 			episodes = append(episodes, s)
 		}
 		s.add(l)
+	}
+	for _, s := range episodes {
+		s.Losses = slices.Clip(s.Losses)
 	}
 	episodes = slices.DeleteFunc(joinRecurring(episodes), func(s *Episode) bool { return !s.weigh() })
 	for _, s := range episodes {
@@ -233,11 +238,20 @@ func (s *Episode) add(l Loss) {
 
 // weigh reports whether the episode lost enough of some track to be noticed.
 func (s *Episode) weigh() bool {
-	tracks := map[window.Stream]Loss{}
+	// An episode lists its first few streams, and only a client that invents ids has others.
+	listed, others := make([]Loss, len(s.streams)), map[window.Stream]*Loss{}
 	noticed := false
-	for _, l := range s.Losses {
-		sum := Loss{Span: tracks[l.Stream].Span.Cover(l.Span), LostMs: tracks[l.Stream].LostMs + l.LostMs}
-		tracks[l.Stream], s.WorstMs = sum, max(s.WorstMs, sum.LostMs)
+	for i := range s.Losses {
+		l := &s.Losses[i]
+		var sum *Loss
+		if at := slices.Index(s.streams, l.Stream); at >= 0 {
+			sum = &listed[at]
+		} else if sum = others[l.Stream]; sum == nil {
+			sum = new(Loss)
+			others[l.Stream] = sum
+		}
+		sum.Span, sum.LostMs = sum.Span.Cover(l.Span), sum.LostMs+l.LostMs
+		s.WorstMs = max(s.WorstMs, sum.LostMs)
 		dense := stat.Percent(sum.LostMs, sum.Span.Length()) >= densePercent
 		noticed = noticed || sum.LostMs >= plainMs || dense && Noticeable(l.Kind, sum.LostMs)
 	}

@@ -187,10 +187,13 @@ func (v *viewing) unshownIn(span clock.Span, from *Sender) bool {
 
 // undatedIn reports whether a long report that reaches into the span books a loss, which may have come at any moment of it.
 func (v *viewing) undatedIn(span clock.Span) bool {
-	return slices.ContainsFunc(v.samples, func(b sample) bool {
+	return v.has(func(b *sample) bool {
+		if b.Dur <= LongMs || b.excused {
+			return false
+		}
 		inside := b.span.Intersect(span).Length()
 		lost := b.lostMs >= 2*NoticeMs || b.Kind == report.Video && !b.Frozen.Known() && b.deficit() >= LongMs
-		return b.Dur > LongMs && !b.excused && lost && inside >= 2*NoticeMs && inside < b.span.Length()
+		return lost && inside >= 2*NoticeMs && inside < b.span.Length()
 	})
 }
 

@@ -324,9 +324,10 @@ func (v *viewing) countDeadSource(from *Sender) {
 
 // countLag counts the frames that a decoder drops for two reports running. It can do so evenly, and book no freeze.
 func (v *viewing) countLag() {
+	lags := func(b *sample) bool { return !b.excused && b.lagging() }
 	for i := 1; i < len(v.samples); i++ {
 		pair := v.samples[i-1 : i+1]
-		if !pair[1].follows || slices.ContainsFunc(pair, func(b sample) bool { return b.excused || !b.lagging() }) {
+		if !pair[1].follows || !lags(&pair[1]) || !lags(&pair[0]) {
 			continue
 		}
 		for j := range pair {

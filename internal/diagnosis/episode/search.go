@@ -129,7 +129,7 @@ func (q *Search) findAsViewer(audienceNext bool) (err error) {
 				return err
 			}
 			v.measure(nil, true, true)
-			if suspected = append(suspected, v.lossesOf(false)...); v.hearsUncounted(q.Span) {
+			if suspected = v.appendLosses(suspected, false); v.hearsUncounted(q.Span) {
 				// Only its sender's account can show that it had pauses, or stopped.
 				suspected = append(suspected, Loss{Stream: v.Stream, Span: v.reach.Intersect(q.Span)})
 			}

@@ -235,7 +235,7 @@ func (s *Sender) deadTimes(stream window.Stream) spans {
 	if s == nil {
 		return nil
 	}
-	return slices.Clone(s.timesOf(stream).dead)
+	return slices.Clone(s.timesOf(stream).dead())
 }
 
 func (s *Sender) findDead(stream window.Stream) spans {

@@ -47,7 +47,7 @@ func isOn(t report.Sent) bool { return !t.Muted.On() }
 // It also does if the person's own tracks were stranded, as their audience's reports may no longer list them.
 func (q *Search) StoppedDeaf() bool {
 	own := q.Senders[q.Person]
-	stranded := slices.ContainsFunc(own.streams(q.Span), func(s window.Stream) bool { return own.timesOf(s).stranded.Overlap(q.Span) > connectMs })
+	stranded := slices.ContainsFunc(own.streams(q.Span), func(s window.Stream) bool { return own.timesOf(s).stranded().Overlap(q.Span) > connectMs })
 	return stranded || q.anySender(func(a *account.Account) bool { return deafEndings(a, deafMs).Overlap(q.Span) > 0 })
 }
 

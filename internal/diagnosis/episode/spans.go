@@ -14,6 +14,9 @@ type spans []clock.Span
 func byStart(a, b clock.Span) int { return cmp.Compare(a.From, b.From) }
 
 func unite(all []clock.Span) spans {
+	if len(all) == 0 {
+		return nil
+	}
 	all = slices.Clone(all)
 	slices.SortFunc(all, byStart)
 	set := spans(all[:0])
@@ -55,7 +58,15 @@ func (set spans) at(t int64) clock.Span {
 }
 
 // Overlap is how many ms of the span are in the set.
-func (set spans) Overlap(span clock.Span) (ms int64) {
+func (set spans) Overlap(span clock.Span) int64 {
+	// Most sets are empty, and are asked about each report.
+	if len(set) == 0 {
+		return 0
+	}
+	return set.overlap(span)
+}
+
+func (set spans) overlap(span clock.Span) (ms int64) {
 	for _, s := range set.since(span.From) {
 		if s.From >= span.To {
 			break

@@ -105,7 +105,7 @@ func (s *Sender) maySwitchOff(stream window.Stream, silence clock.Span, older bo
 	if s == nil {
 		return false
 	}
-	unsure, opening := s.timesOf(stream).unsure, clock.Span{From: silence.From, To: min(silence.To, silence.From+keyFrameMs)}
+	unsure, opening := s.timesOf(stream).unsure(), clock.Span{From: silence.From, To: min(silence.To, silence.From+keyFrameMs)}
 	return unsure.moments.Overlap(opening) > 0 || older && unsure.offOnOne.Overlap(silence) > 0
 }
 

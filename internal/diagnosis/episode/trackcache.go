@@ -3,6 +3,7 @@ package episode
 import (
 	"maps"
 	"slices"
+	"sync"
 
 	"example.com/freezeframe/internal/diagnosis/symptom"
 	"example.com/freezeframe/internal/lane/window"
@@ -20,18 +21,33 @@ type trackCache struct {
 }
 
 type trackTimes struct {
-	off, opening, sparse, dead, failing spans
-	// stranded is when the sender had it on with no connection, and heard when they had it on and their relay answered.
-	stranded, heard spans
+	off, opening, sparse, failing spans
 	// slides is when a camera made only a few frames a second.
 	slides spans
+	pauses pauses
+	output []output
+
+	// Few tickets need the rest, so each takes its pass only once it is asked for.
+	dead   func() spans
+	unsure func() unsureSwitches
+	// connection gives what stranded and heard do.
+	connection func() (stranded, heard spans)
 	// cut is when a camera sent far less than before.
-	cut spans
+	cut func() spans
 	// framesUnknown says that the sender lists the picture, and never counts its frames.
-	framesUnknown bool
-	pauses        pauses
-	unsure        unsureSwitches
-	output        []output
+	framesUnknown func() bool
+}
+
+// stranded is when the sender had it on with no connection.
+func (t *trackTimes) stranded() spans {
+	stranded, _ := t.connection()
+	return stranded
+}
+
+// heard is when they had it on and their relay answered.
+func (t *trackTimes) heard() spans {
+	_, heard := t.connection()
+	return heard
 }
 
 func (s *Sender) trackIDs() map[string]bool {
@@ -71,24 +87,31 @@ func (s *Sender) timesOf(stream window.Stream) *trackTimes {
 	}
 	times, known := s.tracks.times[key]
 	if !known {
-		times = new(trackTimes)
-		if stream.Kind == report.Audio {
-			times.pauses = s.findPauses(stream)
-		} else {
-			times.output = s.findOutput(stream)
-			times.slides = timesWhen(times.output, func(o *output) bool { return o.frames <= symptom.SlideshowFPS*1000 })
-		}
-		if stream.Kind == report.Video {
-			times.cut, times.framesUnknown = s.findCutBack(stream), s.neverCountsFrames(stream)
-		}
-		starved := timesWhen(times.output, (*output).starved)
-		times.off, times.opening, times.sparse = s.findIdle(stream, starved)
-		times.failing = s.findFailing(stream, starved).minus(times.opening)
-		times.off = times.off.minus(times.failing)
-		times.dead, times.unsure = s.findDead(stream), s.findUnsureSwitches(stream)
-		times.stranded, times.heard = s.findStranded(stream)
+		times = s.findTimes(stream)
 		s.tracks.times[key] = times
 	}
 	s.tracks.last, s.tracks.lastTimes = stream, times
+	return times
+}
+
+func (s *Sender) findTimes(stream window.Stream) *trackTimes {
+	isCamera := stream.Kind == report.Video
+	times := &trackTimes{
+		dead:          sync.OnceValue(func() spans { return s.findDead(stream) }),
+		unsure:        sync.OnceValue(func() unsureSwitches { return s.findUnsureSwitches(stream) }),
+		connection:    sync.OnceValues(func() (stranded, heard spans) { return s.findStranded(stream) }),
+		cut:           sync.OnceValue(func() spans { return s.findCutBack(stream) }),
+		framesUnknown: sync.OnceValue(func() bool { return isCamera && s.neverCountsFrames(stream) }),
+	}
+	if stream.Kind == report.Audio {
+		times.pauses = s.findPauses(stream)
+	} else {
+		times.output = s.findOutput(stream)
+		times.slides = timesWhen(times.output, func(o *output) bool { return o.frames <= symptom.SlideshowFPS*1000 })
+	}
+	starved := timesWhen(times.output, (*output).starved)
+	times.off, times.opening, times.sparse = s.findIdle(stream, starved)
+	times.failing = s.findFailing(stream, starved).minus(times.opening)
+	times.off = times.off.minus(times.failing)
 	return times
 }

@@ -352,7 +352,7 @@ func (b *sample) blank() bool {
 
 // lagging reports whether most frames arrived and were not decoded.
 func (b *sample) lagging() bool {
-	return b.Decoded.Known() && rate(b.Arrived, b.Dur) >= symptom.SlideshowFPS*1000 && 2*count(b.Decoded) < count(b.Arrived)
+	return b.Decoded.Known() && 2*count(b.Decoded) < count(b.Arrived) && rate(b.Arrived, b.Dur) >= symptom.SlideshowFPS*1000
 }
 
 // short reports whether far fewer packets came than usually do.

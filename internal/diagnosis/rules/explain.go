@@ -43,11 +43,11 @@ func (q *evaluation) explain(v *verdict.Verdict, f *finding) {
 	v.Picture = q.picture(f)
 }
 
-func say(v *verdict.Verdict, r rule, c counsel, words *strings.Replacer) {
+func say(v *verdict.Verdict, r rule, c counsel, words blanks) {
 	v.Rule, v.Missing = r.name, r.missing
-	v.Sentence = words.Replace(r.sentence)
-	v.Advice = words.Replace(strings.ReplaceAll(c.advice, "{needed}", r.missing))
-	v.Reply, v.ProvisionalReply = words.Replace(c.reply(false)), words.Replace(c.reply(true))
+	v.Sentence = words.fill(r.sentence)
+	v.Advice = words.fill(strings.ReplaceAll(c.advice, "{needed}", r.missing))
+	v.Reply, v.ProvisionalReply = words.fill(c.reply(false)), words.fill(c.reply(true))
 }
 
 func missingFigure(ms int64) verdict.Figure {
@@ -93,8 +93,8 @@ func number(n int) string {
 	return fmt.Sprintf("%s,%03d", number(n/1000), n%1000)
 }
 
-// wordsFor fills in a rule's braces. It makes one pass, so braces in a name stay as they are.
-func (q *evaluation) wordsFor(f *finding, affected, compared int) *strings.Replacer {
+// wordsFor gives what goes in a rule's braces.
+func (q *evaluation) wordsFor(f *finding, affected, compared int) blanks {
 	t := f.facts
 	sender, title, presenter := t.From, t.From, "the person you were watching"
 	switch s := t.sender.Session; {
@@ -160,15 +160,15 @@ func (q *evaluation) wordsFor(f *finding, affected, compared int) *strings.Repla
 	} else if !t.sender.SourceFailed[report.Video] {
 		source = "screen capture"
 	}
-	return strings.NewReplacer(
-		"{rooms hit}", otherRooms(rooms.RoomsHit), "{rooms spared}", otherRooms(rooms.Rooms-rooms.RoomsHit), "{source}", source,
+	return blanks{
+		"{rooms hit}", otherRooms(rooms.RoomsHit), "{rooms spared}", otherRooms(rooms.Rooms - rooms.RoomsHit), "{source}", source,
 		"{Sender}", title, "{sender}", sender, "{presenter}", presenter, "{whose}", whose, "{media}", f.media(),
 		"{Viewer}", q.name(), "{viewer}", q.name(), "{cause}", string(f.Cause), "{suspects}", strings.Join(suspects, " or "),
 		"{relay}", f.Culprit, "{here}", t.Link.Relay, "{home}", cmp.Or(t.sender.Relay, "unknown"),
 		"{audience}", viewers(affected, compared), "{together}", together, "{spared}", spared,
-		"{on relay}", viewers(here.Affected, here.Compared)+" on "+t.Link.Relay, "{elsewhere}", elsewhere,
+		"{on relay}", viewers(here.Affected, here.Compared) + " on " + t.Link.Relay, "{elsewhere}", elsewhere,
 		"{usual rtt}", number(int(t.Link.UsualRTT)), "{rtt}", number(int(t.Link.RTT)),
-	)
+	}
 }
 
 func (f *finding) turnoutOn(relay string) window.Turnout {

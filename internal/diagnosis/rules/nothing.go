@@ -2,7 +2,6 @@ package rules
 
 import (
 	"cmp"
-	"strings"
 
 	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/verdict"
@@ -112,7 +111,7 @@ func (q *evaluation) explainNothing(v *verdict.Verdict, listed int) (verdict.Wit
 	if r.missing != "" {
 		v.Side = verdict.Inconclusive
 	}
-	say(v, r, c, strings.NewReplacer(append(words, "{Viewer}", q.name(), "{viewer}", q.name(), "{missing}", seconds(missingMs), "{reported}", seconds(reportedMs))...))
+	say(v, r, c, append(words, "{Viewer}", q.name(), "{viewer}", q.name(), "{missing}", seconds(missingMs), "{reported}", seconds(reportedMs)))
 	v.Figures = []verdict.Figure{
 		{Name: "reported_ms", Label: "Time that this person reported on", Value: reportedMs, Unit: "ms"},
 		missingFigure(missingMs),

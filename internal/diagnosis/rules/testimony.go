@@ -134,7 +134,7 @@ func (q *evaluation) testify(f *finding, counted *verdict.Verdict, who juror) Te
 	}
 	t.Shared = verdict.Shared{
 		Blame: f.Blame, Start: span.From, End: span.To, Affected: counted.Affected, Compared: counted.Compared, Rule: f.rule.name, Senders: f.sendersLost(),
-		Sentence: q.wordsFor(f, counted.Affected, counted.Compared).Replace(f.rule.sentence),
+		Sentence: q.wordsFor(f, counted.Affected, counted.Compared).fill(f.rule.sentence),
 	}
 	if there := f.turnoutOn(f.facts.Link.Relay); strings.Contains(f.rule.sentence, "{on relay}") {
 		t.AffectedThere, t.ComparedThere = there.Affected, there.Compared

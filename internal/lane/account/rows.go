@@ -19,7 +19,10 @@ type Row struct {
 type Rows []Row
 
 // Unpack returns the reports, by seq.
-func (rows Rows) Unpack() []Placed {
+func (rows Rows) Unpack() []Placed { return rows.UnpackIn(nil) }
+
+// UnpackIn is Unpack into a memory, which may be nil.
+func (rows Rows) UnpackIn(memory *Memory) []Placed {
 	if len(rows) == 0 {
 		return nil
 	}
@@ -27,7 +30,7 @@ func (rows Rows) Unpack() []Placed {
 	for _, r := range rows {
 		tracks.sent, tracks.received = tracks.sent+len(r.Layout.Shape.Sent), tracks.received+len(r.Layout.Shape.Received)
 	}
-	reports, sent, received := make([]Placed, len(rows)), make([]report.Sent, tracks.sent), make([]report.Received, tracks.received)
+	reports, sent, received := memory.take(len(rows), tracks.sent, tracks.received)
 	var row report.Row
 	var before []report.Exchange
 	inOrder := true
@@ -38,7 +41,7 @@ func (rows Rows) Unpack() []Placed {
 		p := &reports[i]
 		p.At, p.Sent, p.Received = r.At, take(&sent, len(r.Layout.Shape.Sent)), take(&received, len(r.Layout.Shape.Received))
 		// A client repeats its time exchanges until it makes a new one.
-		if slices.Equal(before, row.Clock()) {
+		if p.Clock = nil; slices.Equal(before, row.Clock()) {
 			p.Clock = before
 		}
 		r.Layout.Fill(&p.Report, &row)

@@ -73,9 +73,12 @@ func byAccount(a, b Packed) int { return byID(&a.Session, &b.Session) }
 type Accounts []Packed
 
 // Unpack returns the accounts as the rules read them.
-func (as Accounts) Unpack() (accounts []account.Account) {
+func (as Accounts) Unpack() []account.Account { return as.UnpackIn(nil) }
+
+// UnpackIn is Unpack into a memory, which may be nil.
+func (as Accounts) UnpackIn(memory *account.Memory) (accounts []account.Account) {
 	for i := range as {
-		accounts = append(accounts, account.Account{Session: as[i].Session, Reports: as[i].Rows.Unpack()})
+		accounts = append(accounts, account.Account{Session: as[i].Session, Reports: as[i].Rows.UnpackIn(memory)})
 	}
 	return accounts
 }

@@ -33,6 +33,9 @@ const (
 	// Storms of tickets are on crowds, and each ticket reads one session from many blocks. So a block's pages after the
 	// first crowdedFrom, which hold some 500 sessions, are half as long. They take a tenth more bytes (journal/ticket-path.md).
 	crowdedFrom, crowdedPageCells = 32, pageCells / 2
+	// Noise takes the most time to decode, and neighbours do not predict it. So such a page also ends at noisyPageBytes,
+	// unless its pieces have more than fewTracksCells each, as a gallery's do.
+	noisyPageBytes, fewTracksCells = 600, 2500
 )
 
 // ErrMalformed means that the bytes are not a block that this release can read.

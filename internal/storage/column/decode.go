@@ -49,8 +49,10 @@ type decoder struct {
 	current piece
 	shapes  map[int64]*shape
 	maker   shapeMaker
-	// known has, by their bytes, the layouts of this block and of earlier ones, as a ticket's blocks have much the same. They take knownSize.
-	known     map[string]*shape
+	// known has, by their bytes, the layouts of this block and of earlier ones, as a ticket's blocks have much the same.
+	// columns has their columns by what follows the relay, which is all that it takes to pass over a neighbour. The keys take knownSize.
+	known     map[string]*report.Layout
+	columns   map[string][]meaning
 	knownSize int
 
 	source   Source
@@ -64,7 +66,10 @@ type decoder struct {
 }
 
 var decoders = sync.Pool{New: func() any {
-	d := &decoder{shapes: map[int64]*shape{}, known: map[string]*shape{}, maker: shapeMaker{numbers: map[string]int32{}}}
+	d := &decoder{
+		shapes: map[int64]*shape{}, known: map[string]*report.Layout{}, columns: map[string][]meaning{},
+		maker: shapeMaker{numbers: map[string]int32{}},
+	}
 	d.shapeOf = d.shape
 	return d
 }}
@@ -112,6 +117,7 @@ func (d *decoder) release() {
 	clear(d.layoutPages)
 	if d.knownSize > knownBytes {
 		clear(d.known)
+		clear(d.columns)
 		d.maker.reset()
 		d.knownSize = 0
 	}
@@ -215,18 +221,37 @@ func (d *decoder) shape(id int64) *shape {
 			pg.layouts[i] = c.Take(int(c.UpTo(maxLayoutBytes)))
 		}
 	}
-	encoded := pg.layouts[id%layoutsPerPage]
-	s := d.known[string(encoded)]
-	if s == nil {
-		layout, err := report.ParseLayout(encoded)
-		if err != nil {
+	s := &shape{encoded: pg.layouts[id%layoutsPerPage]}
+	tracks := afterRelay(s.encoded)
+	var met bool
+	if s.columns, met = d.columns[string(tracks)]; !met {
+		if !d.parse(s) {
 			return nil
 		}
-		s = d.maker.make(layout, int(id))
-		d.known[layout.Encoded], d.knownSize = s, d.knownSize+len(encoded)
+		s.columns = d.maker.make(s.layout, int(id)).columns
+		d.columns[string(tracks)], d.knownSize = s.columns, d.knownSize+len(tracks)
 	}
 	d.shapes[id] = s
 	return s
+}
+
+// afterRelay returns a layout's bytes without the relay's name, with which they begin.
+func afterRelay(layout []byte) []byte {
+	c := varint.NewReader(layout)
+	c.Take(int(c.UpTo(maxLayoutBytes)))
+	return c.Rest()
+}
+
+// parse gives a shape its layout, and reports whether that is valid.
+func (d *decoder) parse(s *shape) bool {
+	if s.layout = d.known[string(s.encoded)]; s.layout == nil {
+		layout, err := report.ParseLayout(s.encoded)
+		if err != nil {
+			return false
+		}
+		s.layout, d.known[layout.Encoded], d.knownSize = layout, layout, d.knownSize+len(s.encoded)
+	}
+	return true
 }
 
 // space returns memory for a page of layouts, which is left alone until the decoder is released.
@@ -245,6 +270,9 @@ func (d *decoder) visit(visit func(*Entry) error) error {
 	var at cursor
 	for n := range p.runs {
 		r := &p.runs[n]
+		if r.shape.layout == nil && !d.parse(r.shape) {
+			return ErrMalformed
+		}
 		for i := range r.rows {
 			d.entry.Slot, d.entry.Layout, d.entry.Row = d.slot, r.shape.layout, &d.row
 			if !p.getHead(row, &at, &d.entry) {

@@ -12,7 +12,9 @@ type meaning struct {
 
 // shape is a layout of a block, with what coding needs to know of it.
 type shape struct {
-	layout *report.Layout
+	// In decoding, layout is nil until a wanted session has it. It is then parsed from encoded.
+	layout  *report.Layout
+	encoded []byte
 	// id is its number in the block that is being encoded.
 	id int
 	// columns is in the order of coding, in which each comes after those that predict it.
