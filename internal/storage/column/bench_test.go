@@ -12,6 +12,7 @@ func BenchmarkBlocks(b *testing.B) {
 	benchmarkBlocks(b, "captures", columntest.Captures(b, captures))
 	benchmarkBlocks(b, "mix", columntest.Mix(b, 6000, 0, 1))
 	benchmarkBlocks(b, "keynote", columntest.Mix(b, 4000, 4000, 1))
+	benchmarkBlocks(b, "storm", columntest.Storm(b, 16_384))
 }
 
 func benchmarkBlocks(b *testing.B, name string, blocks []*columntest.Block) {

@@ -175,14 +175,19 @@ func (d *decoder) findPieces(index *varint.Reader, pages int, slots []uint32, at
 	}
 	for i := range pages {
 		var step, length uint64
-		step, read = varint.At(entries, read)
-		length, read = varint.At(entries, read)
+		// A crowd's block has thousands of entries, nearly all with a step of one byte and a length of two.
+		if rest := entries[min(read, len(entries)):]; len(rest) >= 3 && rest[0]|rest[2] < 0x80 && rest[1] >= 0x80 {
+			step, length, read = uint64(rest[0]), uint64(rest[1]&0x7f)|uint64(rest[2])<<7, read+3
+		} else {
+			step, read = varint.At(entries, read)
+			length, read = varint.At(entries, read)
+		}
 		if step>>1 > uint64(^before.firstSlot) || length > uint64(size-at) {
 			index.Fail()
 			return at
 		}
 		first, goesOn := before.firstSlot+uint32(step>>1), step&1 != 0
-		if i > 0 {
+		if mayBeWanted := slots == nil || len(slots) > 0 && slots[0] <= first; i > 0 && mayBeWanted {
 			takeBefore(first - uint32(one(!goesOn)))
 		}
 		before.from, before.to, before.firstSlot = at, at+int(length), first

@@ -13,6 +13,7 @@ import (
 	"example.com/freezeframe/internal/storage/column"
 	"example.com/freezeframe/internal/storage/recording"
 	"example.com/freezeframe/internal/tools/sim/mix"
+	"example.com/freezeframe/internal/tools/sim/world"
 	"example.com/freezeframe/report"
 )
 
@@ -130,7 +131,17 @@ func Captures(tb testing.TB, path string) []*Block {
 
 // Mix returns, for each lane of the standard mix, what arrives in each of the given number of stretches after its first minute.
 func Mix(tb testing.TB, seats, keynote, stretches int) []*Block {
-	m, err := mix.New(mix.Config{Seed: 1, Start: Start, Seats: seats, Keynote: keynote})
+	return ofMix(tb, mix.Config{Seed: 1, Start: Start, Seats: seats, Keynote: keynote}, laneSize, stretches)
+}
+
+// Storm is Mix for one stretch of a real storm's keynote in a single lane. Its viewers all differ, and are far noisier.
+func Storm(tb testing.TB, viewers int) []*Block {
+	storm := world.Span{From: Start + 4*Stretch, To: Start + 12*Stretch}
+	return ofMix(tb, mix.Config{Seed: 1, Start: Start, Seats: viewers, Keynote: viewers, Storm: storm}, viewers, 1)
+}
+
+func ofMix(tb testing.TB, config mix.Config, laneSize, stretches int) []*Block {
+	m, err := mix.New(config)
 	if err != nil {
 		tb.Fatal(err)
 	}
@@ -138,7 +149,7 @@ func Mix(tb testing.TB, seats, keynote, stretches int) []*Block {
 	to := from + int64(stretches)*Stretch
 	all := blocks{}
 	var r report.Report
-	for seat := range seats {
+	for seat := range config.Seats {
 		place := seat - m.RoomOf(seat).First
 		lane := int64(seat - place%laneSize)
 		for nth := 0; ; nth++ {
