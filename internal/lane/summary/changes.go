@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"math"
 	"slices"
 	"sync/atomic"
 )
@@ -9,9 +10,14 @@ import (
 type Change struct {
 	From int64
 	Slot uint32
+	// OldestMark is an index in Marks.All. The report has changed no mark before it.
+	OldestMark uint32
 	// prolonged says that it did no more to Watching than prolong the session's newest interval.
 	prolonged bool
 }
+
+// noMark is the OldestMark of a report with no sign.
+const noMark = math.MaxUint32
 
 // changes is the log by which what was worked out from an open set is kept up to date.
 type changes struct {
@@ -32,7 +38,7 @@ func (c *changes) add(one Change) {
 		return
 	}
 	if last := len(c.log) - 1; c.dropped+last >= int(c.seen.Load()) && c.log[last].Slot == one.Slot {
-		c.reachBack(one.From)
+		c.reachBack(one.From, one.OldestMark)
 		c.log[last].prolonged = c.log[last].prolonged && one.prolonged
 		return
 	}
@@ -44,10 +50,10 @@ func (c *changes) add(one Change) {
 	c.log = append(c.log, one)
 }
 
-// reachBack notes that the latest report told of an earlier time too.
-func (c *changes) reachBack(from int64) {
+// reachBack notes that the latest report told of an earlier time too, or changed an older mark.
+func (c *changes) reachBack(from int64, mark uint32) {
 	if last := len(c.log) - 1; last >= 0 {
-		c.log[last].From = min(c.log[last].From, from)
+		c.log[last].From, c.log[last].OldestMark = min(c.log[last].From, from), min(c.log[last].OldestMark, mark)
 	}
 }
 

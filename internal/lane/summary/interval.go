@@ -69,14 +69,15 @@ type Intervals struct {
 // series is the intervals that may be joined with each other.
 type series struct{ slot, id, traits uint32 }
 
-// add records that id had the traits during a span, by a report that ended at end.
-func (l *Intervals) add(slot, id uint32, t Traits, during clock.Span, end int64) {
-	l.addApart(slot, id, t, during, end, 0)
+// add records that id had the traits during a span, by a report that ended at end. It returns the index of the interval that says so.
+func (l *Intervals) add(slot, id uint32, t Traits, during clock.Span, end int64) (index uint32) {
+	index, _ = l.addApart(slot, id, t, during, end, 0)
+	return index
 }
 
 // addApart is add, but joins the span only to an interval that it makes leastGrowth ms longer.
-// It reports whether it did no more than prolong the session's newest interval.
-func (l *Intervals) addApart(slot, id uint32, t Traits, during clock.Span, end, leastGrowth int64) (prolonged bool) {
+// It also reports whether it did no more than prolong the session's newest interval.
+func (l *Intervals) addApart(slot, id uint32, t Traits, during clock.Span, end, leastGrowth int64) (index uint32, prolonged bool) {
 	if missing := int(slot) + 1 - len(l.Newest); missing > 0 {
 		l.Newest = append(l.Newest, make([]uint32, missing)...)
 	}
@@ -89,14 +90,14 @@ func (l *Intervals) addApart(slot, id uint32, t Traits, during clock.Span, end, 
 			if s := &l.All[at-1]; s.ID == id && s.Traits == t && s.joins(during, leastGrowth) {
 				prolonged = depth == 0 && s.From <= during.From
 				s.cover(during)
-				return prolonged
+				return at - 1, prolonged
 			}
 		}
 		if at != 0 {
 			key := series{slot, id, uint32(t)}
 			if latest := l.latest[key]; latest != 0 && l.All[latest-1].joins(during, leastGrowth) {
 				l.All[latest-1].cover(during)
-				return false
+				return latest - 1, false
 			}
 			if l.latest == nil {
 				l.latest = map[series]uint32{}
@@ -111,7 +112,7 @@ func (l *Intervals) addApart(slot, id uint32, t Traits, during clock.Span, end, 
 	}
 	l.All, l.Previous = append(l.All, fresh), append(l.Previous, l.Newest[slot])
 	l.Newest[slot] = uint32(len(l.All))
-	return false
+	return l.Newest[slot] - 1, false
 }
 
 // joins reports whether a span touches the interval, and would make it at least so many ms longer.
@@ -178,8 +179,13 @@ func (l *Intervals) near(span clock.Span, wanted []bool, visit func(*Interval) (
 
 // OfSession is Near for one session.
 func (l *Intervals) OfSession(slot uint32, span clock.Span, visit func(*Interval)) {
+	l.OfSessionSince(slot, 0, span, visit)
+}
+
+// OfSessionSince is OfSession, but passes over the intervals of All that come before an index.
+func (l *Intervals) OfSessionSince(slot, oldest uint32, span clock.Span, visit func(*Interval)) {
 	if int(slot) < len(l.Newest) {
-		for at := l.Newest[slot]; at != 0; at = l.Previous[at-1] {
+		for at := l.Newest[slot]; at > oldest; at = l.Previous[at-1] {
 			if s := &l.All[at-1]; s.overlaps(span) {
 				visit(s)
 			}

@@ -30,22 +30,30 @@ func (s *Set) FetchFor(slots []uint32, plans []*Plan) {
 	}
 }
 
-// FetchSessions asks for the memory that OfSession will need for some sessions, if the list is being built.
+// FetchSessions asks for the memory that OfSessionSince will need for some sessions, if the list is being built. Oldest is by slot, or nil.
 // It follows their chains side by side. For one alone, the processor would wait for memory at every step.
-func (l *Intervals) FetchSessions(slots []uint32) {
-	var few [64]uint32
+func (l *Intervals) FetchSessions(slots, oldest []uint32) {
+	type chain struct{ at, oldest uint32 }
+	var few [64]chain
 	chains := few[:0]
 	for _, slot := range slots {
-		if int(slot) < len(l.Newest) && l.Newest[slot] != 0 {
-			chains = append(chains, l.Newest[slot])
+		if int(slot) >= len(l.Newest) {
+			continue
+		}
+		one := chain{at: l.Newest[slot]}
+		if oldest != nil {
+			one.oldest = oldest[slot]
+		}
+		if one.at > one.oldest {
+			chains = append(chains, one)
 		}
 	}
 	for len(chains) > 0 {
 		going := chains[:0]
-		for _, at := range chains {
-			prefetch.Of(&l.All[at-1]).Fetch()
-			if previous := l.Previous[at-1]; previous != 0 {
-				going = append(going, previous)
+		for _, one := range chains {
+			prefetch.Of(&l.All[one.at-1]).Fetch()
+			if one.at = l.Previous[one.at-1]; one.at > one.oldest {
+				going = append(going, one)
 			}
 		}
 		chains = going

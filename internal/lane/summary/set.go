@@ -201,8 +201,8 @@ func (s *Set) AddPlain(slot uint32, at clock.Placement, p *Plan, dur int64, hidd
 
 	interval, watched := spanCovered(at, dur), s.tallyOf(p, hidden)
 	s.Covers = s.Covers.Cover(interval.Widen(SeamMs+Blur+freezeReachMs, Blur))
-	prolonged := s.Watching.addApart(slot, uint32(watched.id), 0, interval.Widen(SeamMs, 0), at.End, interval.Length()-jitterOf(interval))
-	b.changes.add(Change{interval.From - SeamMs, slot, prolonged})
+	_, prolonged := s.Watching.addApart(slot, uint32(watched.id), 0, interval.Widen(SeamMs, 0), at.End, interval.Length()-jitterOf(interval))
+	b.changes.add(Change{From: interval.From - SeamMs, Slot: slot, OldestMark: noMark, prolonged: prolonged})
 	b.spread(watched, interval, nil)
 }
 
@@ -268,8 +268,11 @@ func (s *Set) mark(slot uint32, p *Plan, interval clock.Span, at clock.Placement
 			// The outage began in the report before, which may have no sign of it.
 			during.From -= report.DefaultDur
 		}
-		s.Marks.add(slot, t.stream, Traits(sign)|r.flags|flags, during, at.End)
-		b.changes.reachBack(during.From)
+		index := s.Marks.add(slot, t.stream, Traits(sign)|r.flags|flags, during, at.End)
+		if !s.lasting {
+			index = 0 // Withdraw may move it
+		}
+		b.changes.reachBack(during.From, index)
 		if r.lostMs > 0 && dur > 0 {
 			b.countLoss(t, p.relay, interval, r)
 		}

@@ -139,7 +139,7 @@ func (x *raster) noteMissing(s mapped) {
 			tick = x.firstMissingOfMark(s, one)
 		}
 		if tick < pageLength {
-			x.noteStale(one.Slot, x.time(tick))
+			x.noteStale(one.Slot, x.time(tick), 0)
 		}
 	})
 }
@@ -152,7 +152,7 @@ func (x *raster) noteChanges(s mapped, seen int) (nowSeen int) {
 	}
 	for _, c := range changes {
 		if c.From < x.covers.To {
-			x.noteStale(c.Slot, c.From)
+			x.noteStale(c.Slot, c.From, c.OldestMark)
 		}
 	}
 	return nowSeen
@@ -190,12 +190,15 @@ func (x *raster) notePassing(passing []*summary.Set) {
 }
 
 func (x *raster) unsettle(slot uint32, from int64) {
-	x.noteStale(slot, from)
+	x.noteStale(slot, from, 0)
 	x.unsettled.set(slot, true)
 }
 
-func (x *raster) noteStale(slot uint32, from int64) {
+func (x *raster) noteStale(slot uint32, from int64, oldestMark uint32) {
 	if int(slot) < len(x.stale) {
+		if x.stale[slot] == 0 || oldestMark < x.oldestMarks[slot] {
+			x.oldestMarks[slot] = oldestMark
+		}
 		ticks := uint8(pageLength - x.tick(max(from, x.covers.From)))
 		x.stale[slot], x.stalest = max(x.stale[slot], ticks), max(x.stalest, ticks)
 	}
@@ -233,8 +236,8 @@ func (x *raster) refresh(h *holdings, sets []mapped, harmless uint8) readiness {
 		const together = 32
 		if i%together == 0 {
 			for _, s := range sets {
-				s.set.Watching.FetchSessions(slots[i:min(i+together, len(slots))])
-				s.set.Marks.FetchSessions(slots[i:min(i+together, len(slots))])
+				s.set.Watching.FetchSessions(slots[i:min(i+together, len(slots))], nil)
+				s.set.Marks.FetchSessions(slots[i:min(i+together, len(slots))], x.oldestMarks)
 			}
 		}
 		tick := pageLength - int(x.stale[slot])
@@ -242,7 +245,7 @@ func (x *raster) refresh(h *holdings, sets []mapped, harmless uint8) readiness {
 		switch retold := x.unsettled.has(slot) || x.getsSecondView(slot, sets, news); {
 		case !retold:
 			x.kept.noteEdit(&x.table, slot, tick)
-			x.addSession(slot, slot, sets, news, x.noteAlone)
+			x.addSession(slot, slot, sets, news, x.oldestMarks[slot], x.noteAlone)
 		case !h.whole:
 			x.stalest, state = max(x.stalest, x.stale[slot]), needsSets
 			continue
@@ -255,7 +258,7 @@ func (x *raster) refresh(h *holdings, sets []mapped, harmless uint8) readiness {
 			}
 			x.kept.noteEdit(&x.table, slot, tick)
 			x.clear(slot)
-			x.addSession(slot, slot, all, x.covers, x.noteAlone)
+			x.addSession(slot, slot, all, x.covers, 0, x.noteAlone)
 		}
 		x.stale[slot] = 0
 		x.unsettled.set(slot, false)

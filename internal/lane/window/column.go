@@ -98,7 +98,6 @@ func (c *column) reset() {
 
 // inOrder returns a copy whose trails are in order of row, so that a count goes through its lists by row in one sweep.
 func (c *column) inOrder() column {
-	roomFor := func(n int) int { return n + n/8 }
 	o := column{
 		heads: make([]head, 0, roomFor(len(c.heads))), grades: make([]grades, 0, roomFor(len(c.grades))),
 		places: make([]uint32, 0, len(c.places)), starts: make([]uint32, len(c.starts)), ordered: len(c.heads),
@@ -123,6 +122,9 @@ func (c *column) inOrder() column {
 	}
 	return o
 }
+
+// roomFor leaves room for the trails that later reports begin.
+func roomFor(trails int) int { return trails + trails/8 }
 
 // keepInOrder puts the trails in order if a good part of them have been added since they last were.
 func (c *column) keepInOrder() {

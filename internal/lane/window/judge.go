@@ -19,7 +19,7 @@ type judge struct {
 	keyFrameTicks            int
 
 	tracks      []watchedTrack  // by index
-	firstTracks []*watchedTrack // by sender
+	firstTracks []*watchedTrack // by sender, leaving out siblings
 	alike       []bool          // by sender
 	selectors   [][]selector    // by subscription, once they are needed
 	// lasting holds those, and passing the selectors of the latest session that had several views.
@@ -59,24 +59,11 @@ func newJudge(p *Probe, l *legend) *judge {
 	}
 	j.firstTracks = lengthened(j.firstTracks[:0], len(l.senders.list))
 	for i := range slices.Backward(j.tracks) {
-		j.firstTracks[j.tracks[i].sender()] = &j.tracks[i]
-	}
-	return j
-}
-
-// treatsAlike says, by sender, whether the probe gives the same answer if the signs on all their tracks are joined.
-func (j *judge) treatsAlike() []bool {
-	j.alike = lengthened(j.alike[:0], len(j.firstTracks))
-	for sender := range j.alike {
-		j.alike[sender] = true
-	}
-	for i := 0; i < len(j.tracks) && j.Roll == 0; i++ { // a roll call reads no signs
-		t := &j.tracks[i]
-		if first := j.firstTracks[t.sender()]; first.match != t.match || (first.idle^t.idle)&j.whole != 0 {
-			j.alike[t.sender()] = false
+		if t := &j.tracks[i]; t.match != sibling {
+			j.firstTracks[t.sender()] = t
 		}
 	}
-	return j.alike
+	return j
 }
 
 func (j *judge) release() {

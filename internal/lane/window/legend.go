@@ -30,10 +30,18 @@ func (t track) sender() uint32 { return uint32(t >> 32) }
 
 func (t track) index() uint32 { return uint32(t) }
 
+// lowTrackCount is how many of the first tracks have a lowBit.
+const lowTrackCount = 64
+
+// lowBit is the track's bit in a set of tracks, or 0.
+func (t track) lowBit() uint64 { return 1 << t.index() }
+
 // subscription is a shape without its relay.
 type subscription struct {
 	sends  bool
 	tracks []track // in order
+	// lowTracks has their lowBits.
+	lowTracks uint64
 }
 
 // view is a shape in common terms. The zero value is none.
@@ -97,7 +105,11 @@ func (l *legend) subscriptionOf(tracks []track, sends bool) uint32 {
 	number, known := l.byTracks[string(key)]
 	if !known {
 		number = uint32(len(l.subscriptions))
-		l.byTracks[string(key)], l.subscriptions = number, append(l.subscriptions, subscription{sends, tracks})
+		fresh := subscription{sends: sends, tracks: tracks}
+		for _, t := range tracks {
+			fresh.lowTracks |= t.lowBit()
+		}
+		l.byTracks[string(key)], l.subscriptions = number, append(l.subscriptions, fresh)
 		l.listed += cap(tracks)
 	}
 	return number

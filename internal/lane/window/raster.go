@@ -1,7 +1,6 @@
 package window
 
 import (
-	"hash/maphash"
 	"slices"
 
 	"example.com/freezeframe/internal/lane/roster"
@@ -11,22 +10,14 @@ import (
 // mostMembers is the largest lane that gets rasters, which is the largest that a cluster can have. mostRelays is the most that its room may name.
 const mostMembers, mostRelays = 1 << 16, 1 << 13
 
-// senderSet is a set of senders, by a hash of their names, that may hold too many.
-type senderSet uint64
-
-var senderSeed = maphash.MakeSeed()
-
-func senderSetOf(name string) senderSet { return 1 << (maphash.String(senderSeed, name) % 64) }
-
 // raster is a table of a whole page that follows its lane, and the counts that probes have made of it. A session's row is its slot.
 //
 // Kept sets only grow, so an open one's news is added to the rows. That waits for a probe whose ruler it touches:
 // most news is of the present, and most probes are not.
 type raster struct {
 	table
-	// apart has the senders whose tracks are not joined.
-	apart senderSet
-	sets  []source
+	joining joining
+	sets    []source
 	// sealed has the blocks' sets that have been added since it was made, for as long as stale rows may need them.
 	sealed []mapped
 	// passing is what the sets that are not kept said of the page when they were last read. They may take that back.
@@ -37,6 +28,8 @@ type raster struct {
 	// stale has, by slot, how many of the page's last ticks a row may be wrong on, and stalest is the most.
 	stale   []uint8
 	stalest uint8
+	// oldestMarks has, by slot, the oldest of the open sets' marks that a stale row may lack.
+	oldestMarks []uint32
 	// unsettled has those of the stale rows that must be told again from all the sets.
 	unsettled rowSet
 	kept      keptCounts
@@ -52,8 +45,8 @@ type source struct {
 }
 
 // newRaster returns nil if the sets name too much. The holdings must be whole. Its counts may take keptBytes.
-func newRaster(p page, apart senderSet, relays *relayNames, r *roster.Roster, h *holdings, keptBytes int) *raster {
-	x := &raster{apart: apart, kept: keptCounts{limit: keptBytes}}
+func newRaster(p page, how joining, relays *relayNames, r *roster.Roster, h *holdings, keptBytes int) *raster {
+	x := &raster{joining: how, kept: keptCounts{limit: keptBytes}}
 	x.reset(newLegend(relays), p)
 	sets, fits := x.mapAll(h.all())
 	if !fits {
@@ -63,17 +56,7 @@ func newRaster(p page, apart senderSet, relays *relayNames, r *roster.Roster, h 
 		x.follow(s)
 	}
 	x.admit(r)
-	// The columns grow in borrowed memory, and are then copied in order.
-	draft := spareTables.Get().(*table)
-	defer draft.release()
-	draft.reset(x.legend, p)
-	draft.grow(0)
-	x.bySender, draft.bySender = draft.bySender, x.bySender
 	x.addAll(sets, x.noteAlone, new(trackLimit))
-	x.bySender, draft.bySender = draft.bySender, x.bySender
-	for i := range x.bySender {
-		x.bySender[i] = draft.bySender[i].inOrder()
-	}
 	x.passing = x.appendPassing(nil, h.passing)
 	return x
 }
@@ -116,9 +99,7 @@ func (x *raster) extend(s mapped) (fits bool) {
 		return false
 	}
 	x.legend.extend(s.mapping, s.set, nil)
-	for _, name := range x.senders.list[len(x.joined):] {
-		x.joined = append(x.joined, x.apart&senderSetOf(name) == 0)
-	}
+	x.joining.applyTo(&x.table)
 	x.grow(len(x.views))
 	return len(x.tracks) <= MaxWitnessTracks
 }
@@ -127,45 +108,41 @@ func (x *raster) extend(s mapped) (fits bool) {
 func (x *raster) admit(r *roster.Roster) {
 	x.grow(r.Len())
 	x.stale, x.unsettled = lengthened(x.stale, r.Len()), x.unsettled.forRows(r.Len())
+	x.oldestMarks = lengthened(x.oldestMarks, r.Len())
 }
 
-// ask answers a probe if the raster is ready, and has joined no tracks that the probe tells apart.
-func (x *raster) ask(a *asking, h *holdings) (state readiness, apart senderSet) {
+// ask answers a probe if the raster is ready, and its joining lacks nothing for the probe.
+func (x *raster) ask(a *asking, h *holdings) (state readiness, lacks joining) {
 	p := a.probe
 	state = x.catchUp(a.roster, h, p.Ruler.Span.To)
 	if state != ready {
-		return state, 0
+		return state, lacks
 	}
 	if a.moment != nil {
 		a.candidates = x.mayBeOn(a.moment)
-		return ready, 0
+		return ready, lacks
 	}
 	untold := untoldSessions{slots: x.unreadAlone(p)}
 	if len(untold.slots) > 0 {
 		if !h.whole {
-			return needsSets, 0
+			return needsSets, lacks
 		}
 		sets, fits := x.mapAll(setsTelling(h.all(), p.reads(), p.Ruler.Span))
 		if !fits {
-			return spent, 0
+			return spent, lacks
 		}
 		untold.table = tableFor(p, x.legend, len(untold.slots))
 		defer untold.release()
 		for row, slot := range untold.slots {
-			untold.addSession(uint32(row), slot, sets, p.Ruler.Span, readBy(p.reads()))
+			untold.addSession(uint32(row), slot, sets, p.Ruler.Span, 0, readBy(p.reads()))
 		}
 	}
 	j := newJudge(p, x.legend)
 	defer j.release()
-	for sender, alike := range j.treatsAlike() {
-		if x.joined[sender] && !alike {
-			apart |= senderSetOf(x.senders.list[sender])
-		}
-	}
-	if apart == 0 {
+	if lacks = j.lacks(&x.table); lacks == (joining{}) {
 		x.answer(a, j, untold)
 	}
-	return ready, apart
+	return ready, lacks
 }
 
 // untoldSessions is the sessions whose rows are not what a probe must read of them. Its table has that, in the order of the slots.
@@ -235,7 +212,7 @@ func (x *raster) mayBeOn(m *Moment) (slots []uint32) {
 
 func (x *raster) bytes() int {
 	const fixed, alone, passing, shape = 1024, 24, 40, 8
-	n := fixed + x.legend.bytes() + x.table.bytes() + x.kept.allBytes() + cap(x.stale) + alone*cap(x.alone) + 2*passing*cap(x.passing)
+	n := fixed + x.legend.bytes() + x.table.bytes() + x.kept.allBytes() + 5*cap(x.stale) + alone*cap(x.alone) + 2*passing*cap(x.passing)
 	for _, known := range x.sets {
 		if known.mapping != nil {
 			n += shape * (cap(known.views) + cap(known.tracks))

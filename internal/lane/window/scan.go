@@ -52,7 +52,7 @@ func (a *asking) scan(sets []*summary.Set, relays *relayNames) {
 	j, t := newJudge(p, l), tableFor(p, l, r.Len())
 	defer j.release()
 	defer t.release()
-	t.joined = j.treatsAlike()
+	t.joined, t.ignored = j.treatsAlike(), j.siblings()
 	t.addAll(all, readBy(p.reads()), &limit)
 
 	sum, own := new(partial), p.ownSessions(r)

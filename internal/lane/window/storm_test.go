@@ -217,3 +217,50 @@ func BenchmarkStormLane(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkStormUpkeep makes rasters of the host's fault in a full lane, and has one follow the present.
+func BenchmarkStormUpkeep(b *testing.B) {
+	const viewers = 10_500
+	storm := world.Span{From: opening + 60_000, To: opening + 120_000}
+	l, room := newStormLane(b, mix.Config{Seed: 1, Start: opening, Length: time.Hour, Seats: viewers, Keynote: viewers, Storm: storm})
+	fault := room.Stage[0].Faults[0].From
+	now := int64(opening)
+	for ; now < fault+20_000; now += 10_000 {
+		l.advance(b, now)
+	}
+	ask := func(from int64, pictureOnly bool) {
+		p := anyProbe(rand.New(rand.NewPCG(1, 1)), room, from)
+		p.Until, p.Slack, p.Roll = from+600_000, 0, 0
+		for i := range p.Streams {
+			p.Streams[i].Lost = !pictureOnly || p.Streams[i].Kind != report.Audio
+		}
+		_, _ = window.AskSessions(&window.Query{Probes: []window.Probe{p}}, l, nil, func() error { return nil })
+	}
+	// These take three scans and a raster.
+	cold := func(pictureOnly bool) func(*testing.B) {
+		return func(b *testing.B) {
+			for b.Loop() {
+				l.cache = window.NewScanCache(64 << 20)
+				for range 4 {
+					ask(fault, pictureOnly)
+				}
+			}
+		}
+	}
+	ask(fault, false)
+	b.Run("cold/open", cold(false))
+	b.Run("cold/open/picture", cold(true))
+	b.Run("follow", func(b *testing.B) {
+		for b.Loop() {
+			b.StopTimer()
+			now += 250
+			l.advance(b, now)
+			l.Open().Windows()
+			b.StartTimer()
+			ask(now-12_000, false)
+		}
+	})
+	l.seal(b)
+	l.seal(b)
+	b.Run("cold/stored", cold(false))
+}

@@ -117,7 +117,7 @@ type stint struct {
 }
 
 // trail is when a track had signs of one sort: of silence if quiet is set, and else of loss. See traces for the rest.
-// The trail of loss on a sender's first track may stand for all their tracks.
+// The trail of loss on a sender's first track that is not ignored may stand for all their tracks.
 type trail struct {
 	touched pageTicks
 	grades

@@ -18,6 +18,8 @@ type table struct {
 	// joined says, by sender, that the signs of loss on all their tracks go on one trail, if a session has one view.
 	// That suits a probe that treats those tracks alike, as nearly all do. Senders beyond its end are not joined.
 	joined []bool
+	// ignored says, by track, that its marks are left out.
+	ignored []bool
 
 	// By row, views has each session's only view, or else none or severalViews. Reported is for an only view.
 	views    []view
@@ -40,7 +42,7 @@ var severalViews = view{subscription: ^uint32(0)}
 
 // reset empties the table, and keeps its memory.
 func (t *table) reset(l *legend, p page) {
-	t.legend, t.page, t.joined, t.views, t.reported = l, p, nil, t.views[:0], t.reported[:0]
+	t.legend, t.page, t.joined, t.ignored, t.views, t.reported = l, p, nil, nil, t.views[:0], t.reported[:0]
 	clear(t.several)
 	for i := range t.bySender {
 		t.bySender[i].reset()
@@ -101,9 +103,16 @@ func (t *table) attend(row uint32, s mapped, run *summary.Interval) {
 // trailOf returns a mark as a trail. It is on noTrack if nobody is judged on its stream.
 func (t *table) trailOf(s mapped, mark *summary.Interval) trail {
 	one := trail{track: s.trackOf(mark), quiet: mark.Traits.Sign() == symptom.Quiet}
+	if one.track == noTrack || t.ignores(one.track) {
+		return trail{track: noTrack}
+	}
 	one.touched[0], one.touched[1] = t.ticks(mark.From, mark.From+int64(mark.Length))
 	one.add(mark.Traits, one.touched[0], one.touched[1])
 	return one
+}
+
+func (t *table) ignores(of track) bool {
+	return int(of.index()) < len(t.ignored) && t.ignored[of.index()]
 }
 
 func (s mapped) trackOf(mark *summary.Interval) track {
@@ -133,11 +142,11 @@ func (t *table) joins(only view, of track) bool {
 	if int(of.sender()) >= len(t.joined) || !t.joined[of.sender()] {
 		return false
 	}
-	taken := t.subscriptions[only.subscription].tracks
-	if len(taken) == len(t.tracks) {
-		return true
+	taken := &t.subscriptions[only.subscription]
+	if of.index() < lowTrackCount {
+		return taken.lowTracks&of.lowBit() != 0
 	}
-	_, found := slices.BinarySearch(taken, of)
+	_, found := slices.BinarySearch(taken.tracks, of)
 	return found
 }
 
@@ -180,8 +189,8 @@ func (t *table) firstMissingOfMark(s mapped, mark *summary.Interval) int {
 	}
 }
 
-// addSession is addAll for one slot's intervals in a part of the page.
-func (t *table) addSession(row, slot uint32, sets []mapped, during clock.Span, wanted func(*summary.Interval) bool) {
+// addSession is addAll for one slot's intervals in a part of the page. It may pass over the marks before oldestMark: see summary.Change.
+func (t *table) addSession(row, slot uint32, sets []mapped, during clock.Span, oldestMark uint32, wanted func(*summary.Interval) bool) {
 	for _, s := range sets {
 		s.set.Watching.OfSession(slot, during, func(run *summary.Interval) {
 			if wanted(run) {
@@ -190,7 +199,7 @@ func (t *table) addSession(row, slot uint32, sets []mapped, during clock.Span, w
 		})
 	}
 	for _, s := range sets {
-		s.set.Marks.OfSession(slot, during, func(mark *summary.Interval) {
+		s.set.Marks.OfSessionSince(slot, oldestMark, during, func(mark *summary.Interval) {
 			if wanted(mark) {
 				t.mark(row, s, mark)
 			}
@@ -239,9 +248,13 @@ func (t *table) read(row uint32, s *story) {
 
 // appendTrails appends a row's trails on some tracks, which are in order.
 func (t *table) appendTrails(trails []trail, row uint32, tracks []track) []trail {
-	byTrack := false
-	for n, of := range tracks {
-		if n == 0 || of.sender() != tracks[n-1].sender() {
+	byTrack, latest := false, noTrack
+	for _, of := range tracks {
+		if t.ignores(of) {
+			continue
+		}
+		if of.sender() != latest.sender() {
+			latest = of
 			c := &t.bySender[of.sender()]
 			i := c.find(row)
 			trails, byTrack = c.appendTrail(trails, i, of, false), i >= 0 && c.heads[i].graded&hasTracks != 0

@@ -1,0 +1,173 @@
+package window
+
+import (
+	"math/bits"
+	"slices"
+	"sync"
+
+	"example.com/freezeframe/internal/diagnosis/symptom"
+	"example.com/freezeframe/internal/lane/summary"
+)
+
+// canvas is where the marks of joined trails are gathered before they go into the columns. A fault's page has several
+// for each session and sender. Here each is one write, at a place that takes no search. It is blank between uses.
+type canvas struct {
+	// A cell is a sender's number times rows, plus a row. Only so many of the first senders have cells.
+	rows, senders int
+	// ticks is by shade, and then by cell. shades has, by cell, a bit for each shade that has ticks there.
+	ticks  [shades][]pageTicks
+	shades []uint8
+	// taken has, by row, the lowTracks of its only view.
+	taken []uint64
+	// brushes is by the stream of the present set.
+	brushes []brush
+	batch   summary.Batch
+}
+
+// mostCells is eight senders of a full lane, in 13 MB.
+const mostCells = 1 << 17
+
+// brush says where a stream's marks go. If its bit is not among a row's taken, they are not for the canvas.
+type brush struct {
+	bit       uint64
+	firstCell int
+}
+
+// A shade is all that a trail keeps of a mark's traits: twice 0 for light, 1 for heavy or 2 for sharp, plus one if it is starved.
+const shades = 6
+
+// shadeOf is shades for a mark that is not for the canvas.
+var shadeOf = func() (table [256]uint8) {
+	for i := range table {
+		traits := summary.Traits(i)
+		var g grades
+		g.add(traits, 1, 0)
+		table[i] = uint8(2*(g.heavy[0]+g.sharp[0]) + g.starved[0])
+		if traits&summary.Alone != 0 || traits.Sign() == symptom.Quiet {
+			table[i] = shades
+		}
+	}
+	return table
+}()
+
+var spareCanvases = sync.Pool{New: func() any { return new(canvas) }}
+
+// addAll fills an empty table from some sets, with each slot in its row. It asks admits about each interval that stands alone, and leaves out some slots.
+func (t *table) addAll(sets []mapped, admits func(*summary.Interval) bool, limit *trackLimit) {
+	c := spareCanvases.Get().(*canvas)
+	wanted := func(one *summary.Interval) bool {
+		return int(one.Slot) < len(t.views) && !limit.excludes(one.Slot) && (one.Traits&summary.Alone == 0 || admits(one))
+	}
+	// Runs come first, as a row's view decides where its marks go.
+	for _, s := range sets {
+		s.set.Watching.Batches(t.covers, &c.batch, func(runs []summary.Interval) {
+			for i := range runs {
+				if run := &runs[i]; wanted(run) {
+					t.attend(run.Slot, s, run)
+				}
+			}
+		})
+	}
+	c.stretch(t)
+	for _, s := range sets {
+		c.chooseBrushes(t, s)
+		s.set.Marks.Batches(t.covers, &c.batch, func(marks []summary.Interval) {
+			for rest := c.paint(&t.page, marks); len(rest) > 0; rest = c.paint(&t.page, rest[1:]) {
+				if mark := &rest[0]; wanted(mark) {
+					t.mark(mark.Slot, s, mark)
+				}
+			}
+		})
+	}
+	for sender := range c.senders {
+		c.moveTo(&t.bySender[sender], sender)
+	}
+	// After a panic it may not be blank, so this is not deferred.
+	spareCanvases.Put(c)
+}
+
+// stretch makes the canvas ready for a table that has all its views.
+func (c *canvas) stretch(t *table) {
+	c.rows = len(t.views)
+	c.senders = min(len(t.joined), lowTrackCount, mostCells/max(1, c.rows))
+	c.shades = lengthened(c.shades, c.senders*c.rows)
+	for shade := range c.ticks {
+		c.ticks[shade] = lengthened(c.ticks[shade], len(c.shades))
+	}
+	c.taken = lengthened(c.taken[:0], c.rows)
+	for row, only := range t.views {
+		if only != severalViews {
+			c.taken[row] = t.subscriptions[only.subscription].lowTracks
+		}
+	}
+}
+
+func (c *canvas) chooseBrushes(t *table, s mapped) {
+	c.brushes = lengthened(c.brushes[:0], len(s.tracks))
+	for id, of := range s.tracks {
+		switch {
+		case of == noTrack || t.ignores(of):
+			c.brushes[id].firstCell = noCell
+		case int(of.sender()) < c.senders && t.joined[of.sender()]:
+			c.brushes[id] = brush{of.lowBit(), int(of.sender()) * c.rows}
+		}
+	}
+}
+
+// noCell is for a stream whose marks nobody reads.
+const noCell = -1
+
+// paint adds marks until it meets one that is not for the canvas. It returns that one and the rest.
+func (c *canvas) paint(p *page, marks []summary.Interval) []summary.Interval {
+	for i := range marks {
+		mark := &marks[i]
+		if int(mark.ID) >= len(c.brushes) || int(mark.Slot) >= len(c.taken) || mark.Length <= 0 {
+			return marks[i:]
+		}
+		b, shade := &c.brushes[mark.ID], shadeOf[mark.Traits]
+		if c.taken[mark.Slot]&b.bit == 0 || shade >= shades {
+			if b.firstCell == noCell {
+				continue
+			}
+			return marks[i:]
+		}
+		cell := b.firstCell + int(mark.Slot)
+		c.ticks[shade][cell].add(p.ticks(mark.From, mark.From+int64(mark.Length)))
+		c.shades[cell] |= 1 << shade
+	}
+	return nil
+}
+
+// moveTo adds a sender's trails to their column, in order of row, and wipes them off the canvas.
+func (c *canvas) moveTo(to *column, sender int) {
+	first, painted, graded := sender*c.rows, 0, 0
+	row := c.shades[first:][:c.rows]
+	for _, has := range row {
+		const stray = 1 << 1
+		painted, graded = painted+int(bit(has != 0)), graded+int(bit(has&^stray != 0))
+	}
+	to.heads, to.grades = slices.Grow(to.heads, roomFor(painted)), slices.Grow(to.grades, roomFor(graded))
+	for i, has := range row {
+		if has == 0 {
+			continue
+		}
+		var one trail
+		for ; has != 0; has &= has - 1 {
+			shade := bits.TrailingZeros8(has)
+			ticks := &c.ticks[shade][first+i]
+			one.addShade(shade, ticks[0], ticks[1])
+			*ticks = pageTicks{}
+		}
+		to.add(uint32(i), &one)
+	}
+	clear(row)
+	to.ordered = painted
+}
+
+func (t *trail) addShade(shade int, first, second Ticks) {
+	ifHeavy, ifSharp, ifStarved := -Ticks(bit(shade >= 2)), -Ticks(bit(shade >= 4)), -Ticks(shade&1)
+	t.touched.add(first, second)
+	t.heavy.add(first&ifHeavy, second&ifHeavy)
+	t.sharp.add(first&ifSharp, second&ifSharp)
+	t.starved.add(first&ifStarved, second&ifStarved)
+}
