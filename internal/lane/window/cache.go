@@ -42,9 +42,9 @@ type ScanCache struct {
 
 // placeKey tells a lane by its roster, which is replaced whenever a slot changes its meaning.
 type placeKey struct {
-	roster  weak.Pointer[roster.Roster]
-	joining joining
-	page    page
+	roster weak.Pointer[roster.Roster]
+	apart  senderSet
+	page   page
 }
 
 // place is where a page's raster is, or a span's vetting, if it has one.
@@ -195,10 +195,10 @@ func (m *ScanCache) finish(a *asking, lane Caching, sets []*summary.Set) {
 // askRaster answers from a raster if it can. A probe that tells apart tracks that one has joined moves on to one that has not.
 // A raster is made only if the holdings are whole, and then needs the room.
 func (a *asking) askRaster(h *holdings, shared *room) {
-	for lacks := a.place.ask(a, h, shared); lacks != (joining{}); lacks = a.place.ask(a, h, shared) {
+	for apart := a.place.ask(a, h, shared); apart != 0; apart = a.place.ask(a, h, shared) {
 		a.place.queries.Add(1)
 		key := a.place.key
-		key.joining = key.joining.plus(lacks)
+		key.apart |= apart
 		a.place = a.place.cache.placeOf(key)
 	}
 }
@@ -213,9 +213,9 @@ func countQuery(all []asking) {
 	}
 }
 
-func (at *place) ask(a *asking, h *holdings, shared *room) (lacks joining) {
+func (at *place) ask(a *asking, h *holdings, shared *room) (apart senderSet) {
 	if len(h.serials) == 0 {
-		return lacks
+		return 0
 	}
 	at.mu.Lock()
 	defer at.mu.Unlock()
@@ -223,23 +223,23 @@ func (at *place) ask(a *asking, h *holdings, shared *room) (lacks joining) {
 	x, state := at.raster, spent
 	at.raster = nil
 	if x != nil {
-		state, lacks = x.ask(a, h)
+		state, apart = x.ask(a, h)
 	}
 	if state == spent && h.whole && at.queries.Load() >= queriesForRaster {
 		at.queries.Store(0)
 		at.tried.Store(true)
 		shared.stormUntil.Store(at.cache.now.Load() + stormMs)
-		x = newRaster(at.key.page, at.key.joining, &shared.relayNames, a.roster, h, at.cache.keptBytes)
+		x = newRaster(at.key.page, at.key.apart, &shared.relayNames, a.roster, h, at.cache.keptBytes)
 		if x != nil {
-			state, lacks = x.ask(a, h)
+			state, apart = x.ask(a, h)
 		}
 	}
 	if state == spent {
 		x = nil
 	}
 	at.hold(x)
-	a.done = state == ready && lacks == joining{}
-	return lacks
+	a.done = state == ready && apart == 0
+	return apart
 }
 
 // hold needs the lock.

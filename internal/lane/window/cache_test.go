@@ -126,7 +126,7 @@ func TestRastersGiveTheAnswersOfScans(t *testing.T) {
 				}
 				if x != nil {
 					rastered, edited = rastered+1, edited+min(1, x.kept.edits)
-					if j := newJudge(&p, x.legend); j.lacks(&x.table) == (joining{}) {
+					if j := newJudge(&p, x.legend); !slices.Contains(j.treatsAlike(), false) {
 						joined++
 					}
 					if x.kept.byKey != nil && slices.ContainsFunc(x.kept.byKey.Values(), func(k *keptCount) bool { return k.counted < len(k.entries) }) {

@@ -4,6 +4,8 @@ import "unsafe"
 
 // column is one trail for each of some rows.
 type column struct {
+	// kinds says, of a sender's column, which of their tracks it is about.
+	kinds kinds
 	heads []head
 	// grades has those of the trails that are more than stray losses, which few are outside a fault.
 	grades []grades
@@ -75,6 +77,15 @@ func (c *column) add(row uint32, more *trail) {
 	c.grades[h.graded/2-1].join(&more.grades)
 }
 
+// firstMissing returns the first tick on which a trail has more than a row's, or pageLength.
+func (c *column) firstMissing(row uint32, other *trail) int {
+	var known trail
+	if i := c.find(row); i >= 0 {
+		known.touched, known.grades = c.heads[i].touched, *c.gradesOf(&c.heads[i], &known.grades)
+	}
+	return known.firstMissing(other)
+}
+
 func (c *column) clear(row uint32) {
 	if i := c.find(row); i >= 0 {
 		h := &c.heads[i]
@@ -89,7 +100,7 @@ func (c *column) appendTrail(trails []trail, i int, of track, quiet bool) []trai
 		return trails
 	}
 	var spare grades
-	return append(trails, trail{c.heads[i].touched, *c.gradesOf(&c.heads[i], &spare), of, quiet})
+	return append(trails, trail{c.heads[i].touched, *c.gradesOf(&c.heads[i], &spare), of, quiet, c.kinds})
 }
 
 func (c *column) reset() {
@@ -99,6 +110,7 @@ func (c *column) reset() {
 // inOrder returns a copy whose trails are in order of row, so that a count goes through its lists by row in one sweep.
 func (c *column) inOrder() column {
 	o := column{
+		kinds: c.kinds,
 		heads: make([]head, 0, roomFor(len(c.heads))), grades: make([]grades, 0, roomFor(len(c.grades))),
 		places: make([]uint32, 0, len(c.places)), starts: make([]uint32, len(c.starts)), ordered: len(c.heads),
 	}

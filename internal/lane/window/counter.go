@@ -84,8 +84,8 @@ func (j *judge) countAll(t *table, hashes [][2]uint64, sum *partial) {
 	c.countAsCalm()
 	if j.Roll == 0 { // a roll call reads no signs
 		for i := range j.tracks {
-			if sender := j.tracks[i].sender(); j.firstTracks[sender] == &j.tracks[i] && len(t.bySender[sender].heads) > 0 {
-				c.countSigns(j.tracks[i], relays)
+			if sender := j.tracks[i].sender(); j.firstTracks[sender] == &j.tracks[i] {
+				c.countSigns(j.tracks[i], j.columnFor(t, sender), relays)
 			}
 		}
 	}
@@ -159,9 +159,13 @@ func (c *counter) countOrLearn(row uint32, calm *calmFinding) (counted bool) {
 }
 
 // countSigns is the second pass, for the sender of a track. If they are joined, the probe treats all their tracks as it does that one.
-func (c *counter) countSigns(of watchedTrack, relays int) {
+func (c *counter) countSigns(of watchedTrack, column *column, relays int) {
+	if len(column.heads) == 0 {
+		return
+	}
+	column.keepInOrder()
 	of.ticks = c.whole
-	ch, column, views := c.selectorOf([]watchedTrack{of}, c.whole), &c.table.bySender[of.sender()], c.table.views
+	ch, views := c.selectorOf([]watchedTrack{of}, c.whole), c.table.views
 	for start := 0; start < len(column.heads); start += len(c.grave) {
 		heads := column.heads[start:min(start+len(c.grave), len(column.heads))]
 		c.countTrails(&ch, column, start, c.countStrays(&ch, heads))
@@ -207,7 +211,7 @@ func (c *counter) countTrails(ch *selector, column *column, start int, indexes [
 		h := &heads[i]
 		moves, counted := &c.moves[c.table.views[h.row].relay], ch.steady.watched&c.present[h.row]
 		if h.graded&hasTracks != 0 {
-			c.countByTrack(h.row, ch.sender, start+int(i), moves)
+			c.countByTrack(h.row, ch.sender, column, start+int(i), moves)
 			continue
 		}
 		saw := ch.steady
@@ -229,7 +233,7 @@ func (c *counter) countTrails(ch *selector, column *column, start int, indexes [
 }
 
 // countByTrack corrects a session's vote on a sender on whose tracks it has trails of their own. Its joined trail is at an index.
-func (c *counter) countByTrack(row, sender uint32, joined int, moves *moves) {
+func (c *counter) countByTrack(row, sender uint32, column *column, joined int, moves *moves) {
 	if c.present[row]&c.Core == 0 {
 		return
 	}
@@ -239,7 +243,7 @@ func (c *counter) countByTrack(row, sender uint32, joined int, moves *moves) {
 		return
 	}
 	ch := &selectors[i]
-	trails := c.table.bySender[sender].appendTrail(c.story.trails[:0], joined, ch.tracks[0].track, false)
+	trails := column.appendTrail(c.story.trails[:0], joined, ch.tracks[0].track, false)
 	for i := range ch.tracks {
 		trails = c.table.appendOwnTrails(trails, row, ch.tracks[i].track)
 	}

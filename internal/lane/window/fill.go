@@ -68,9 +68,34 @@ func (t *table) addAll(sets []mapped, admits func(*summary.Interval) bool, limit
 			}
 		})
 	}
+	columns := make([]*column, len(t.bySender))
+	for sender := range columns {
+		columns[sender] = &t.bySender[sender][0]
+	}
+	c.addMarks(t, columns, sets, wanted)
+	// After a panic it may not be blank, so this is not deferred.
+	spareCanvases.Put(c)
+}
+
+// addColumns gives the table, which has been filled from the sets, the columns that it lacks for a probe.
+func (t *table) addColumns(j *judge, sets []mapped) {
+	columns := make([]*column, len(t.bySender))
+	for sender, read := range j.kinds {
+		if j.lacksColumn(t, uint32(sender)) {
+			t.bySender[sender] = append(t.bySender[sender], column{kinds: read})
+			columns[sender] = j.columnFor(t, uint32(sender))
+		}
+	}
+	c := spareCanvases.Get().(*canvas)
+	c.addMarks(t, columns, sets, func(one *summary.Interval) bool { return int(one.Slot) < len(t.views) })
+	spareCanvases.Put(c)
+}
+
+// addMarks fills an empty column of each sender for whom that is not nil. The table must have its views.
+func (c *canvas) addMarks(t *table, columns []*column, sets []mapped, wanted func(*summary.Interval) bool) {
 	c.stretch(t)
 	for _, s := range sets {
-		c.chooseBrushes(t, s)
+		c.chooseBrushes(t, columns, s)
 		s.set.Marks.Batches(t.covers, &c.batch, func(marks []summary.Interval) {
 			for rest := c.paint(&t.page, marks); len(rest) > 0; rest = c.paint(&t.page, rest[1:]) {
 				if mark := &rest[0]; wanted(mark) {
@@ -79,11 +104,11 @@ func (t *table) addAll(sets []mapped, admits func(*summary.Interval) bool, limit
 			}
 		})
 	}
-	for sender := range c.senders {
-		c.moveTo(&t.bySender[sender], sender)
+	for sender, to := range columns[:c.senders] {
+		if to != nil {
+			c.moveTo(to, sender)
+		}
 	}
-	// After a panic it may not be blank, so this is not deferred.
-	spareCanvases.Put(c)
 }
 
 // stretch makes the canvas ready for a table that has all its views.
@@ -102,11 +127,11 @@ func (c *canvas) stretch(t *table) {
 	}
 }
 
-func (c *canvas) chooseBrushes(t *table, s mapped) {
+func (c *canvas) chooseBrushes(t *table, columns []*column, s mapped) {
 	c.brushes = lengthened(c.brushes[:0], len(s.tracks))
 	for id, of := range s.tracks {
 		switch {
-		case of == noTrack || t.ignores(of):
+		case of == noTrack || columns[of.sender()] == nil || columns[of.sender()].kinds&t.kindOf(of) == 0:
 			c.brushes[id].firstCell = noCell
 		case int(of.sender()) < c.senders && t.joined[of.sender()]:
 			c.brushes[id] = brush{of.lowBit(), int(of.sender()) * c.rows}

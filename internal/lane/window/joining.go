@@ -1,65 +1,50 @@
 package window
 
-import "hash/maphash"
+import (
+	"hash/maphash"
+	"slices"
 
-// joining says which trails a raster joins. The zero value joins all of each sender's tracks, which suits nearly all probes.
-type joining struct {
-	// ignored has the kinds of senders' tracks whose marks are left out, as a probe of a lost picture reads none of the voice.
-	ignored nameSet
-	// apart has the senders whose tracks are neither joined nor ignored. That suits any probe, but takes three times as long.
-	apart nameSet
-}
+	"example.com/freezeframe/report"
+)
 
-// nameSet is a set of names, by a hash, that may hold too many.
-type nameSet uint64
+// kinds is a set of the kinds of a sender's tracks.
+type kinds uint8
 
-var nameSeed = maphash.MakeSeed()
+const allKinds = ^kinds(0)
 
-func senderSetOf(name string) nameSet { return 1 << (maphash.String(nameSeed, name) % 64) }
+func kindsOf(k report.Kind) kinds { return 1 << (k % 8) }
 
-func kindSetOf(s *Stream) nameSet {
-	return 1 << ((maphash.String(nameSeed, s.From) + uint64(s.Kind)) % 64)
-}
+// senderSet is a set of senders, by a hash of their names, that may hold too many.
+type senderSet uint64
 
-func (j joining) plus(other joining) joining {
-	return joining{j.ignored | other.ignored, j.apart | other.apart}
-}
+var senderSeed = maphash.MakeSeed()
 
-// applyTo tells a table of the senders and tracks that its legend has gained.
-func (j joining) applyTo(t *table) {
-	for _, name := range t.senders.list[len(t.joined):] {
-		t.joined = append(t.joined, j.apart&senderSetOf(name) == 0)
+func senderSetOf(name string) senderSet { return 1 << (maphash.String(senderSeed, name) % 64) }
+
+// noteSenders finds out which kinds of each sender's tracks the probe reads. That is all, unless some are siblings.
+func (j *judge) noteSenders() {
+	l := j.legend
+	j.firstTracks = lengthened(j.firstTracks[:0], len(l.senders.list))
+	j.kinds = lengthened(j.kinds[:0], len(l.senders.list))
+	for sender := range j.kinds {
+		j.kinds[sender] = allKinds
 	}
-	for i := len(t.ignored); i < len(t.tracks); i++ {
-		t.ignored = append(t.ignored, t.joined[t.tracks[i].sender()] && j.ignored&kindSetOf(&t.streams.list[i]) != 0)
-	}
-}
-
-// lacks returns what must be added to a table's joining before it suits the probe.
-func (j *judge) lacks(t *table) (more joining) {
-	if j.Roll != 0 {
-		return more // a roll call reads no signs
-	}
-	alike := j.treatsAlike()
-	for i := range j.tracks {
-		switch of, stream := &j.tracks[i], &t.streams.list[i]; {
-		case !t.joined[of.sender()]:
-		case !alike[of.sender()] || t.ignored[i] && of.match != sibling:
-			more.apart |= senderSetOf(stream.From)
-		case !t.ignored[i] && of.match == sibling:
-			more.ignored |= kindSetOf(stream)
+	for i := range slices.Backward(j.tracks) {
+		if t := &j.tracks[i]; t.match == sibling {
+			j.kinds[t.sender()] &^= kindsOf(l.streams.list[i].Kind)
+		} else {
+			j.firstTracks[t.sender()] = t
 		}
 	}
-	return more
 }
 
-// treatsAlike says, by sender, whether the probe gives the same answer if the signs on all their tracks are joined, but for siblings.
+// treatsAlike says, by sender, whether the probe gives the same answer if the signs on all the tracks that it reads are joined.
 func (j *judge) treatsAlike() []bool {
 	j.alike = lengthened(j.alike[:0], len(j.firstTracks))
 	for sender := range j.alike {
 		j.alike[sender] = true
 	}
-	for i := range j.tracks {
+	for i := 0; i < len(j.tracks) && j.Roll == 0; i++ { // a roll call reads no signs
 		t := &j.tracks[i]
 		if first := j.firstTracks[t.sender()]; t.match != sibling && (first.match != t.match || (first.idle^t.idle)&j.whole != 0) {
 			j.alike[t.sender()] = false
@@ -68,11 +53,18 @@ func (j *judge) treatsAlike() []bool {
 	return j.alike
 }
 
-// siblings says, by track, whether the probe reads none of its marks.
-func (j *judge) siblings() []bool {
-	all := make([]bool, len(j.tracks))
-	for i := range j.tracks {
-		all[i] = j.tracks[i].match == sibling || j.Roll != 0
+// columnFor returns the column in which the probe finds all who had a sign on a sender, or nil if the table has yet to get it.
+func (j *judge) columnFor(t *table, sender uint32) *column {
+	columns := t.bySender[sender]
+	for i := range columns {
+		if columns[i].kinds == j.kinds[sender] || !t.joinsSender(sender) {
+			return &columns[i]
+		}
 	}
-	return all
+	return nil
+}
+
+// lacksColumn reports whether the table needs another column for the probe.
+func (j *judge) lacksColumn(t *table, sender uint32) bool {
+	return j.Roll == 0 && j.firstTracks[sender] != nil && j.columnFor(t, sender) == nil
 }

@@ -20,6 +20,7 @@ type judge struct {
 
 	tracks      []watchedTrack  // by index
 	firstTracks []*watchedTrack // by sender, leaving out siblings
+	kinds       []kinds         // by sender
 	alike       []bool          // by sender
 	selectors   [][]selector    // by subscription, once they are needed
 	// lasting holds those, and passing the selectors of the latest session that had several views.
@@ -57,12 +58,7 @@ func newJudge(p *Probe, l *legend) *judge {
 	for i, t := range l.tracks {
 		j.tracks = append(j.tracks, p.match(t, &l.streams.list[i]))
 	}
-	j.firstTracks = lengthened(j.firstTracks[:0], len(l.senders.list))
-	for i := range slices.Backward(j.tracks) {
-		if t := &j.tracks[i]; t.match != sibling {
-			j.firstTracks[t.sender()] = t
-		}
-	}
+	j.noteSenders()
 	return j
 }
 

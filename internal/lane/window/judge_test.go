@@ -43,6 +43,7 @@ func TestTheJudgeKeepsToThePlainRule(t *testing.T) {
 		j, idle := &judge{Probe: &p, legend: newLegend(nil), whole: ^Ticks(0), around: p.Core.widen(p.Slack)}, run()*Ticks(dice.IntN(2))
 		j.legend.subscriptions = lengthened(j.legend.subscriptions, 2)
 		j.legend.subscriptions[1].tracks, j.tracks = []track{0}, []watchedTrack{{match: same, vouched: true, idle: idle}}
+		j.kinds = []kinds{allKinds}
 		for range 20 {
 			reported, touched := ^(run() * Ticks(dice.IntN(2))), run()
 			heavy := touched &^ run()

@@ -104,9 +104,6 @@ func (ks *keptCounts) countFor(j *judge, t *table, r *roster.Roster) *keptCount 
 		ks.byKey.Add(key, k)
 	}
 	if !found || !ks.mend(k, j, t, r) {
-		for i := range t.bySender {
-			t.bySender[i].keepInOrder()
-		}
 		j.draft.reset()
 		j.countAll(t, r.Hashes(), &j.draft)
 		k.partial = j.draft.trimmed()
@@ -206,7 +203,15 @@ func (k *keptCount) listWitnesses(a *asking, special map[uint32]status) {
 }
 
 // appendKey appends all that a count of a raster's rows depends on.
-func (p *Probe) appendKey(key []byte) []byte {
+func (j *judge) appendKey(key []byte) []byte {
+	// A new sibling track changes which column is read, and earlier edits know nothing of that one.
+	for sender, read := range j.kinds {
+		if read != allKinds {
+			key = append(binary.AppendUvarint(key, uint64(sender)+1), byte(read))
+		}
+	}
+	p := j.Probe
+	key = append(key, 0)
 	key = binary.AppendVarint(binary.AppendVarint(key, p.Ruler.Span.From), p.Ruler.Span.Length())
 	for _, n := range [...]Ticks{p.Core, p.Opening, p.Lead, p.Roll, Ticks(p.Need), Ticks(p.Slack)} {
 		key = binary.LittleEndian.AppendUint64(key, uint64(n))

@@ -16,8 +16,9 @@ const mostMembers, mostRelays = 1 << 16, 1 << 13
 // most news is of the present, and most probes are not.
 type raster struct {
 	table
-	joining joining
-	sets    []source
+	// apart has the senders whose tracks are not joined.
+	apart senderSet
+	sets  []source
 	// sealed has the blocks' sets that have been added since it was made, for as long as stale rows may need them.
 	sealed []mapped
 	// passing is what the sets that are not kept said of the page when they were last read. They may take that back.
@@ -45,8 +46,8 @@ type source struct {
 }
 
 // newRaster returns nil if the sets name too much. The holdings must be whole. Its counts may take keptBytes.
-func newRaster(p page, how joining, relays *relayNames, r *roster.Roster, h *holdings, keptBytes int) *raster {
-	x := &raster{joining: how, kept: keptCounts{limit: keptBytes}}
+func newRaster(p page, apart senderSet, relays *relayNames, r *roster.Roster, h *holdings, keptBytes int) *raster {
+	x := &raster{apart: apart, kept: keptCounts{limit: keptBytes}}
 	x.reset(newLegend(relays), p)
 	sets, fits := x.mapAll(h.all())
 	if !fits {
@@ -99,7 +100,9 @@ func (x *raster) extend(s mapped) (fits bool) {
 		return false
 	}
 	x.legend.extend(s.mapping, s.set, nil)
-	x.joining.applyTo(&x.table)
+	for _, name := range x.senders.list[len(x.joined):] {
+		x.joined = append(x.joined, x.apart&senderSetOf(name) == 0)
+	}
 	x.grow(len(x.views))
 	return len(x.tracks) <= MaxWitnessTracks
 }
@@ -111,26 +114,32 @@ func (x *raster) admit(r *roster.Roster) {
 	x.oldestMarks = lengthened(x.oldestMarks, r.Len())
 }
 
-// ask answers a probe if the raster is ready, and its joining lacks nothing for the probe.
-func (x *raster) ask(a *asking, h *holdings) (state readiness, lacks joining) {
+// ask answers a probe if the raster is ready, and has joined no tracks that the probe tells apart.
+func (x *raster) ask(a *asking, h *holdings) (state readiness, apart senderSet) {
 	p := a.probe
 	state = x.catchUp(a.roster, h, p.Ruler.Span.To)
 	if state != ready {
-		return state, lacks
+		return state, 0
 	}
 	if a.moment != nil {
 		a.candidates = x.mayBeOn(a.moment)
-		return ready, lacks
+		return ready, 0
+	}
+	// This may add to the legend, and so comes before the judge.
+	var all []mapped
+	if h.whole {
+		var fits bool
+		if all, fits = x.mapAll(h.all()); !fits {
+			return spent, 0
+		}
 	}
 	untold := untoldSessions{slots: x.unreadAlone(p)}
 	if len(untold.slots) > 0 {
 		if !h.whole {
-			return needsSets, lacks
+			return needsSets, 0
 		}
-		sets, fits := x.mapAll(setsTelling(h.all(), p.reads(), p.Ruler.Span))
-		if !fits {
-			return spent, lacks
-		}
+		telling := setsTelling(h.all(), p.reads(), p.Ruler.Span)
+		sets := slices.DeleteFunc(slices.Clone(all), func(s mapped) bool { return !slices.Contains(telling, s.set) })
 		untold.table = tableFor(p, x.legend, len(untold.slots))
 		defer untold.release()
 		for row, slot := range untold.slots {
@@ -139,10 +148,27 @@ func (x *raster) ask(a *asking, h *holdings) (state readiness, lacks joining) {
 	}
 	j := newJudge(p, x.legend)
 	defer j.release()
-	if lacks = j.lacks(&x.table); lacks == (joining{}) {
-		x.answer(a, j, untold)
+	lacksColumns := false
+	for sender, alike := range j.treatsAlike() {
+		if x.joined[sender] && !alike {
+			apart |= senderSetOf(x.senders.list[sender])
+		}
+		lacksColumns = lacksColumns || j.lacksColumn(&x.table, uint32(sender))
 	}
-	return ready, lacks
+	switch {
+	case apart != 0:
+		return ready, apart
+	case lacksColumns && !h.whole:
+		return needsSets, 0
+	case lacksColumns:
+		// The sets' news must not reach a row but by an edit.
+		if state = x.catchUp(a.roster, h, x.covers.To); state != ready {
+			return state, 0
+		}
+		x.addColumns(j, all)
+	}
+	x.answer(a, j, untold)
+	return ready, 0
 }
 
 // untoldSessions is the sessions whose rows are not what a probe must read of them. Its table has that, in the order of the slots.

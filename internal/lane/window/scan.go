@@ -52,7 +52,10 @@ func (a *asking) scan(sets []*summary.Set, relays *relayNames) {
 	j, t := newJudge(p, l), tableFor(p, l, r.Len())
 	defer j.release()
 	defer t.release()
-	t.joined, t.ignored = j.treatsAlike(), j.siblings()
+	t.joined = j.treatsAlike()
+	for sender, read := range j.kinds {
+		t.bySender[sender][0].kinds = read
+	}
 	t.addAll(all, readBy(p.reads()), &limit)
 
 	sum, own := new(partial), p.ownSessions(r)

@@ -59,6 +59,8 @@ type selector struct {
 	lost   bool
 	unsent Ticks
 	tracks []watchedTrack
+	// kinds says which of the sender's joined trails is for it.
+	kinds kinds
 	// steady is the sight of a session that reported throughout, and spared its class if it has no sign on them.
 	steady sight
 	spared Class
@@ -104,6 +106,7 @@ func (j *judge) selectorOf(tracks []watchedTrack, reported Ticks) selector {
 		}
 	}
 	ch := selector{sender: tracks[0].sender(), probed: tracks[0].match != unrelated, lost: best >= sameKind, unsent: j.whole}
+	ch.kinds = j.kinds[ch.sender]
 	// A sibling track says nothing of the lost one: audio survives much that video does not.
 	ch.tracks = slices.DeleteFunc(tracks, func(t watchedTrack) bool { return t.match != best || best == sibling })
 	var watched Ticks
@@ -129,7 +132,7 @@ func (ch *selector) join(trails []trail, first uint, reported Ticks, all *traces
 		counted, silent := t.ticks&reported&^t.idle, Ticks(0)
 		for ; len(trails) > 0 && trails[0].track <= t.track; trails = trails[1:] {
 			switch s := &trails[0]; {
-			case s.track != t.track:
+			case s.track != t.track, s.joins != 0 && s.joins != ch.kinds:
 			case s.quiet && !t.vouched:
 				silent |= s.touched.from(first)
 			default:

@@ -120,9 +120,11 @@ func anyProbe(dice *rand.Rand, room *mix.Room, from int64) window.Probe {
 	p := window.Probe{Ruler: window.NewRuler(core, 5000, 5000, clock.Always), Slack: dice.IntN(8) / 6 * dice.IntN(7)}
 	p.Core, p.Opening = p.Ruler.Ticks(core), p.Ruler.Ticks(clock.Span{From: from, To: from + 1500})
 	p.Lead, p.Need = p.Ruler.Ticks(clock.Span{From: from - 5000, To: from - 2500}), (p.Core.Len()+1)/2
+	// One in three has lost only the picture, or only the voice.
+	spared := [...]report.Kind{report.Audio, report.Video, 0, 0, 0, 0}[from/7%6]
 	for i, sender := range room.Stage {
 		for _, track := range sender.Tracks {
-			if i == 0 || from/1000%2 == 0 {
+			if (i == 0 || from/1000%2 == 0) && track.Kind != spared {
 				stream := window.Stream{From: sender.Participant, Track: track.ID, Kind: track.Kind}
 				p.Streams = append(p.Streams, window.Probed{Stream: stream, Lost: dice.IntN(16) > 0})
 			}

@@ -117,12 +117,13 @@ type stint struct {
 }
 
 // trail is when a track had signs of one sort: of silence if quiet is set, and else of loss. See traces for the rest.
-// The trail of loss on a sender's first track that is not ignored may stand for all their tracks.
 type trail struct {
 	touched pageTicks
 	grades
 	track track
 	quiet bool
+	// joins, if set, says that it is the loss on all the sender's tracks of these kinds. Its track is the first of them.
+	joins kinds
 }
 
 func (t *trail) join(other *trail) {

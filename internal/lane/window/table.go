@@ -18,8 +18,6 @@ type table struct {
 	// joined says, by sender, that the signs of loss on all their tracks go on one trail, if a session has one view.
 	// That suits a probe that treats those tracks alike, as nearly all do. Senders beyond its end are not joined.
 	joined []bool
-	// ignored says, by track, that its marks are left out.
-	ignored []bool
 
 	// By row, views has each session's only view, or else none or severalViews. Reported is for an only view.
 	views    []view
@@ -27,7 +25,8 @@ type table struct {
 	// several has the whole stories of those who had several views. Columns have nothing of them.
 	several map[uint32]*tangle
 	// bySender has the joined trails, and a place for each session with any sign on that sender.
-	bySender []column
+	// Each sender has one column at first, and gets another when a probe reads only some kinds of their tracks.
+	bySender [][]column
 	// byTrack has the other trails: those of loss, and those of silence.
 	byTrack [][2]column
 }
@@ -42,10 +41,11 @@ var severalViews = view{subscription: ^uint32(0)}
 
 // reset empties the table, and keeps its memory.
 func (t *table) reset(l *legend, p page) {
-	t.legend, t.page, t.joined, t.ignored, t.views, t.reported = l, p, nil, nil, t.views[:0], t.reported[:0]
+	t.legend, t.page, t.joined, t.views, t.reported = l, p, nil, t.views[:0], t.reported[:0]
 	clear(t.several)
 	for i := range t.bySender {
-		t.bySender[i].reset()
+		t.bySender[i] = t.bySender[i][:1]
+		t.bySender[i][0].reset()
 	}
 	for i := range t.byTrack {
 		t.byTrack[i][0].reset()
@@ -58,8 +58,13 @@ func (t *table) reset(l *legend, p page) {
 func (t *table) grow(rows int) {
 	t.views, t.reported = lengthened(t.views, rows), lengthened(t.reported, rows)
 	// Columns past the end are empty, and may have memory to reuse.
+	known := len(t.bySender)
 	senders, tracks := len(t.senders.list), len(t.tracks)
 	t.bySender, t.byTrack = slices.Grow(t.bySender, senders-len(t.bySender))[:senders], slices.Grow(t.byTrack, tracks-len(t.byTrack))[:tracks]
+	for sender := known; sender < senders; sender++ {
+		t.bySender[sender] = lengthened(t.bySender[sender], 1)
+		t.bySender[sender][0].kinds = allKinds
+	}
 }
 
 // mapped is a set, and its numbers in the terms of a table's legend.
@@ -103,17 +108,12 @@ func (t *table) attend(row uint32, s mapped, run *summary.Interval) {
 // trailOf returns a mark as a trail. It is on noTrack if nobody is judged on its stream.
 func (t *table) trailOf(s mapped, mark *summary.Interval) trail {
 	one := trail{track: s.trackOf(mark), quiet: mark.Traits.Sign() == symptom.Quiet}
-	if one.track == noTrack || t.ignores(one.track) {
-		return trail{track: noTrack}
-	}
 	one.touched[0], one.touched[1] = t.ticks(mark.From, mark.From+int64(mark.Length))
 	one.add(mark.Traits, one.touched[0], one.touched[1])
 	return one
 }
 
-func (t *table) ignores(of track) bool {
-	return int(of.index()) < len(t.ignored) && t.ignored[of.index()]
-}
+func (t *table) kindOf(of track) kinds { return kindsOf(t.streams.list[of.index()].Kind) }
 
 func (s mapped) trackOf(mark *summary.Interval) track {
 	if mark.ID >= uint32(len(s.tracks)) || mark.Length <= 0 {
@@ -129,17 +129,28 @@ func (t *table) mark(row uint32, s mapped, mark *summary.Interval) {
 	case only == severalViews:
 		whole := t.several[row]
 		whole.trails, whole.untidy = append(whole.trails, one), true
-	case one.quiet || !t.joins(only, one.track):
-		t.bySender[one.track.sender()].headOf(row).graded |= hasTracks
-		t.byTrack[one.track.index()][bit(one.quiet)].add(row, &one)
 	default:
-		t.bySender[one.track.sender()].add(row, &one)
+		joined, columns := !one.quiet && t.joins(only, one.track), t.bySender[one.track.sender()]
+		for i := range columns {
+			switch c := &columns[i]; {
+			case c.kinds&t.kindOf(one.track) == 0:
+			case joined:
+				c.add(row, &one)
+			default:
+				c.headOf(row).graded |= hasTracks
+				t.byTrack[one.track.index()][bit(one.quiet)].add(row, &one)
+			}
+		}
 	}
+}
+
+func (t *table) joinsSender(sender uint32) bool {
+	return int(sender) < len(t.joined) && t.joined[sender]
 }
 
 // joins reports whether the loss on a track of a session with one view goes on the sender's trail. Loss on a track that it did not take in does not count.
 func (t *table) joins(only view, of track) bool {
-	if int(of.sender()) >= len(t.joined) || !t.joined[of.sender()] {
+	if !t.joinsSender(of.sender()) {
 		return false
 	}
 	taken := &t.subscriptions[only.subscription]
@@ -167,25 +178,26 @@ func (t *table) firstMissingOfRun(s mapped, run *summary.Interval) int {
 
 // firstMissingOfMark is the same for a mark.
 func (t *table) firstMissingOfMark(s mapped, mark *summary.Interval) int {
-	var known trail
 	switch one, only := t.trailOf(s, mark), t.views[mark.Slot]; {
 	case one.track == noTrack:
 		return pageLength
 	case only == severalViews:
+		var known trail
 		trails := t.tidied(mark.Slot).trails
 		if i, found := slices.BinarySearchFunc(trails, one, compareTrails); found {
 			known = trails[i]
 		}
 		return known.firstMissing(&one)
+	case one.quiet || !t.joins(only, one.track):
+		return t.byTrack[one.track.index()][bit(one.quiet)].firstMissing(mark.Slot, &one)
 	default:
-		c := &t.bySender[one.track.sender()]
-		if one.quiet || !t.joins(only, one.track) {
-			c = &t.byTrack[one.track.index()][bit(one.quiet)]
+		first, columns := pageLength, t.bySender[one.track.sender()]
+		for i := range columns {
+			if c := &columns[i]; c.kinds&t.kindOf(one.track) != 0 {
+				first = min(first, c.firstMissing(mark.Slot, &one))
+			}
 		}
-		if i := c.find(mark.Slot); i >= 0 {
-			known.touched, known.grades = c.heads[i].touched, *c.gradesOf(&c.heads[i], &known.grades)
-		}
-		return known.firstMissing(&one)
+		return first
 	}
 }
 
@@ -216,12 +228,18 @@ func (t *table) hide(row uint32) {
 // clear empties a row.
 func (t *table) clear(row uint32) {
 	t.hide(row)
-	for i := range t.bySender {
-		t.bySender[i].clear(row)
+	t.eachColumn(func(c *column) { c.clear(row) })
+}
+
+func (t *table) eachColumn(visit func(*column)) {
+	for _, columns := range t.bySender {
+		for i := range columns {
+			visit(&columns[i])
+		}
 	}
 	for i := range t.byTrack {
-		t.byTrack[i][0].clear(row)
-		t.byTrack[i][1].clear(row)
+		visit(&t.byTrack[i][0])
+		visit(&t.byTrack[i][1])
 	}
 }
 
@@ -248,18 +266,20 @@ func (t *table) read(row uint32, s *story) {
 
 // appendTrails appends a row's trails on some tracks, which are in order.
 func (t *table) appendTrails(trails []trail, row uint32, tracks []track) []trail {
-	byTrack, latest := false, noTrack
-	for _, of := range tracks {
-		if t.ignores(of) {
-			continue
+	var passed kinds // of the present sender's tracks
+	byTrack := false
+	for n, of := range tracks {
+		if n == 0 || of.sender() != tracks[n-1].sender() {
+			passed, byTrack = 0, false
 		}
-		if of.sender() != latest.sender() {
-			latest = of
-			c := &t.bySender[of.sender()]
-			i := c.find(row)
-			trails, byTrack = c.appendTrail(trails, i, of, false), i >= 0 && c.heads[i].graded&hasTracks != 0
+		columns, kind := t.bySender[of.sender()], t.kindOf(of)
+		for i := range columns {
+			if c := &columns[i]; c.kinds&kind != 0 && c.kinds&passed == 0 {
+				at := c.find(row)
+				trails, byTrack = c.appendTrail(trails, at, of, false), byTrack || at >= 0 && c.heads[at].graded&hasTracks != 0
+			}
 		}
-		if byTrack {
+		if passed |= kind; byTrack {
 			trails = t.appendOwnTrails(trails, row, of)
 		}
 	}
@@ -275,11 +295,6 @@ func (t *table) appendOwnTrails(trails []trail, row uint32, of track) []trail {
 func (t *table) bytes() int {
 	const row, tangle = 24, 768
 	n := row*cap(t.views) + tangle*len(t.several)
-	for i := range t.bySender {
-		n += t.bySender[i].bytes()
-	}
-	for i := range t.byTrack {
-		n += t.byTrack[i][0].bytes() + t.byTrack[i][1].bytes()
-	}
+	t.eachColumn(func(c *column) { n += c.bytes() })
 	return n
 }
