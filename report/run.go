@@ -3,6 +3,7 @@ package report
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 	"slices"
 
 	"example.com/freezeframe/internal/lib/varint"
@@ -64,27 +65,49 @@ type varyingColumn struct{ column, width, at uint32 }
 // Len is the number of rows.
 func (r *Run) Len() int { return len(r.rows) }
 
+// All is the set of all the rows.
+func (r *Run) All() RowSet { return ^RowSet(0) >> (MaxRunRows - r.Len()) }
+
 // Columns is how many values each row has.
 func (r *Run) Columns() int { return len(r.least) }
 
 // Decode reads and validates a run. It keeps no reference to b.
 func (r *Run) Decode(b []byte) error {
+	values, err := r.DecodeHeads(b)
+	if err != nil {
+		return err
+	}
+	return r.DecodeValues(values)
+}
+
+// DecodeHeads is the first half of Decode, and returns the bytes for the second. Until that, no row's values may be read.
+func (r *Run) DecodeHeads(b []byte) (values []byte, err error) {
 	rows, at := varint.At(b, 0)
 	columns, at := varint.At(b, at)
 	if rows == 0 || rows > MaxRunRows || at > len(b) || columns > uint64(len(b)) {
-		return errRun
+		return nil, errRun
 	}
-	b, err := r.decodeHeads(b[at:], int(rows))
+	resize(&r.least, int(columns))
+	return r.decodeHeads(b[at:], int(rows))
+}
+
+// DecodeValues reads the bytes that DecodeHeads left.
+func (r *Run) DecodeValues(b []byte) error {
+	at, err := decodeNums(r.least, b)
 	if err != nil {
 		return err
 	}
-	r.least = slices.Grow(r.least[:0], int(columns))[:columns]
-	at, err = decodeNums(r.least, b)
-	if err != nil {
-		return err
-	}
-	r.leastBytes = append(r.leastBytes[:0], b[:at]...)
+	resize(&r.leastBytes, at)
+	copy(r.leastBytes, b)
 	return r.decodeVarying(b[at:])
+}
+
+// resize sets a list's length, and keeps what it holds. It writes the list's pointer only if that changes, which is dear while the garbage collector runs.
+func resize[T any](list *[]T, length int) {
+	if length > cap(*list) {
+		*list = slices.Grow(*list, length-len(*list))
+	}
+	*list = (*list)[:length]
 }
 
 // FirstHeadOf returns a run's binary form from its first head on, unless it is malformed.
@@ -97,7 +120,8 @@ func FirstHeadOf(run []byte) []byte {
 }
 
 func (r *Run) decodeHeads(b []byte, rows int) (rest []byte, err error) {
-	r.rows, r.heads = slices.Grow(r.rows[:0], rows)[:rows], r.heads[:0]
+	resize(&r.rows, rows)
+	r.heads = r.heads[:0]
 	var row runRow
 	for i := range r.rows {
 		step, at := varint.At(b, 0)
@@ -105,7 +129,7 @@ func (r *Run) decodeHeads(b []byte, rows int) (rest []byte, err error) {
 		case at > len(b), i == 0 && step != wholeHead:
 			return nil, errRun
 		case step == wholeHead:
-			r.heads = slices.Grow(r.heads, 1)[:len(r.heads)+1]
+			resize(&r.heads, len(r.heads)+1)
 			head := &r.heads[len(r.heads)-1]
 			b, err = head.Decode(b[at:])
 			if err != nil {
@@ -134,7 +158,7 @@ func (r *Run) decodeVarying(b []byte) error {
 	if count > uint64(len(r.least)) {
 		return errRun
 	}
-	r.varying = slices.Grow(r.varying[:0], int(count))[:count]
+	resize(&r.varying, int(count))
 	var next, bit uint64
 	for i := range r.varying {
 		var code uint64
@@ -149,7 +173,8 @@ func (r *Run) decodeVarying(b []byte) error {
 	if uint64(at)+(bit+7)/8 != uint64(len(b)) {
 		return errRun
 	}
-	r.bits = binary.LittleEndian.AppendUint64(append(r.bits[:0], b[at:]...), 0)
+	resize(&r.bits, len(b)-at+wordBytes)
+	binary.LittleEndian.PutUint64(r.bits[copy(r.bits, b[at:]):], 0)
 	return nil
 }
 
@@ -170,6 +195,9 @@ func (r *Run) Head(i int) *Head {
 	head.Seq, head.T, head.Dur = row.seq, row.t, row.dur
 	return head
 }
+
+// Hidden reports whether row i is of a hidden app.
+func (r *Run) Hidden(i int) bool { return r.heads[r.rows[i].head].Hidden.On() }
 
 // At is Row.At for row i, and a number that the layout has.
 func (r *Run) At(i int, column Num) Num {
@@ -201,14 +229,14 @@ func (s Sieve) Passing(r *Run) RowSet {
 	if !leastPass && !s.passesConstants(r) {
 		return 0
 	}
-	passing := ^RowSet(0) >> (MaxRunRows - r.Len())
+	passing := r.All()
 	for _, c := range r.varying {
 		demand, least := s[c.column], r.least[c.column]
 		if (leastPass || meets(demand, least)) && meets(demand, least+(1<<(c.width%32)-1)<<tagBits) {
 			continue
 		}
-		for i := range r.rows {
-			if !meets(demand, r.value(c, i)) {
+		for left := passing; left != 0; left &= left - 1 {
+			if i := bits.TrailingZeros32(uint32(left)); !meets(demand, r.value(c, i)) {
 				passing &^= 1 << i
 			}
 		}

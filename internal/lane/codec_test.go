@@ -56,7 +56,7 @@ func TestRecordsKeepEveryField(t *testing.T) {
 		out.framed(&written, int64(seed))
 		in := coder{reading: true, data: out.data}
 		in.framed(&got, int64(seed))
-		if diff := cmp.Diff(want, got, cmpopts.EquateEmpty(), cmp.AllowUnexported(record{}, session{})); in.failed || diff != "" {
+		if diff := cmp.Diff(want, got, cmpopts.EquateEmpty(), cmp.AllowUnexported(record{}, session{}, loose{}, clock.Bare{})); in.failed || diff != "" {
 			t.Fatalf("seed %d: %s", seed, diff)
 		}
 	}

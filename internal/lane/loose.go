@@ -26,6 +26,7 @@ type loose struct {
 	Waiting []waiting
 	// Fixed is the ledger's Ends without the waiting reports. It is stored in place of those Ends.
 	Fixed clock.Span
+	bare  clock.Bare
 }
 
 // ends covers the ends of all the session's reports, as they are placed now.
@@ -90,8 +91,9 @@ func (l *Lane) saveAmongNeighbours(seat uint32, stamp clock.Stamp, saved *Saved)
 	}
 	at := o.stampIndex(stamp.Seq)
 	o.Stamps = slices.Insert(o.Stamps, at, stamp)
+	o.bare.Note(o.Stamps, at)
 	var settled bool
-	saved.At, settled = clock.Place(o.Stamps, at)
+	saved.At, settled = o.bare.Place(o.Stamps, at)
 	s.ledger.Add(stamp, saved.At)
 	l.admit(saved)
 	moved := l.placeAgain(seat, stamp.Seq)
@@ -119,10 +121,10 @@ func (o *loose) doubtSleep(at int, saved *ledger.Ledger) {
 	for at+1 < len(o.Stamps) && o.Stamps[at+1].Seq == o.Stamps[at].Seq+1 {
 		at++
 	}
-	if earliest, jumped := clock.Unslept(o.Stamps, at); jumped {
+	if earliest, jumped := o.bare.Unslept(o.Stamps, at); jumped {
 		saved.Bound(o.Stamps[at].Seq, earliest)
 	}
-	if lasted, found := clock.AfterHole(o.Stamps, at); found {
+	if lasted, found := o.bare.AfterHole(o.Stamps, at); found {
 		saved.BoundAfterHole(o.Stamps[at].Seq, lasted)
 	}
 }
@@ -167,7 +169,7 @@ func (l *Lane) placeAgain(seat uint32, near int64) (moved bool) {
 // lack their stamps. No report can move them.
 func (o *loose) place(w *waiting) (at clock.Placement, settled bool) {
 	if i := o.stampIndex(w.Seq); i < len(o.Stamps) && o.Stamps[i].Seq == w.Seq {
-		return clock.Place(o.Stamps, i)
+		return o.bare.Place(o.Stamps, i)
 	}
 	return w.At, false
 }
@@ -192,6 +194,14 @@ func (l *Lane) noteMove(saved *Saved, to clock.Placement) {
 }
 
 func (o *loose) stampIndex(seq int64) int {
+	// Most are near the highest, with no seq missing since.
+	if n := int64(len(o.Stamps)); n > 0 {
+		if guess := n - 1 - (o.Stamps[n-1].Seq - seq); guess >= n {
+			return int(n)
+		} else if guess >= 0 && o.Stamps[guess].Seq == seq {
+			return int(guess)
+		}
+	}
 	return sort.Search(len(o.Stamps), func(i int) bool { return o.Stamps[i].Seq >= seq })
 }
 
@@ -202,6 +212,10 @@ func (o *loose) waitingIndex(seq int64) int {
 // prune drops the stamps around a new one that are out of reach of every missing seq.
 // A walk stops at an anchored stamp, so one hides all that lie behind it.
 func (o *loose) prune(at int, saved *ledger.Ledger) {
+	if onlyTheNextIsMissing := saved.Unbroken() && o.Stamps[at].Seq+1 == saved.Next(); onlyTheNextIsMissing && at <= 2*reach && o.bare.Covers(o.Stamps) {
+		o.Stamps = o.Stamps[max(0, len(o.Stamps)-reach):]
+		return
+	}
 	from, to := max(0, at-2*reach), min(len(o.Stamps), at+2*reach+1)
 	var needed [4*reach + 1]bool
 	mark := func(first, step int) {

@@ -19,9 +19,12 @@ type stretchReader struct {
 	// own has the others that had to be parsed, so that each is parsed once, and its reports share one pointer.
 	own map[*form]*report.Layout
 	// The first used of the runs hold the rows of the series.
-	runs []*report.Run
-	used int
-	row  report.Row
+	runs   []*report.Run
+	used   int
+	row    report.Row
+	stamps [report.MaxRunRows]clock.Stamp
+	// troubledOnly says that no values will be read of a plain row.
+	troubledOnly bool
 }
 
 var spareReaders = sync.Pool{New: func() any { return &stretchReader{own: map[*form]*report.Layout{}} }}
@@ -36,7 +39,7 @@ func (r *stretchReader) close() {
 	clear(r.series[:cap(r.series)])
 	r.reset()
 	clear(r.own)
-	r.stretch, r.parsed, r.form, r.layout = nil, nil, nil, nil
+	r.stretch, r.parsed, r.form, r.layout, r.troubledOnly = nil, nil, nil, nil, false
 	const usualSeries = 256
 	if cap(r.series) <= usualSeries {
 		spareReaders.Put(r)
@@ -63,16 +66,19 @@ func (r *stretchReader) add(e entry) (rest entry) {
 	}
 	run, plain := r.runs[r.used], e.plainRows()
 	r.used++
-	if err := run.Decode(content); err != nil {
+	values, err := run.DecodeHeads(content)
+	if err == nil && (!r.troubledOnly || plain != run.All()) {
+		err = run.DecodeValues(values)
+	}
+	if err != nil {
 		panic("lane: a saved run does not decode: " + err.Error())
 	}
-	var stamp clock.Stamp
 	added := r.grow(run.Len())
+	clock.SetRun(r.stamps[:len(added)], run)
 	for i := range added {
-		saved, head := &added[i], run.Head(i)
-		stamp.Set(head)
+		saved, stamp := &added[i], &r.stamps[i]
 		saved.Layout, saved.Row, saved.Run, saved.Index, saved.At.End, saved.At.Err = layout, nil, run, i, stamp.Own.End, stamp.Own.Err
-		saved.Late, saved.Loose, saved.plain, saved.hidden, saved.dur = false, false, plain.Has(i), head.Hidden.On(), uint16(stamp.Dur)
+		saved.Late, saved.Loose, saved.plain, saved.hidden, saved.dur = false, false, plain.Has(i), run.Hidden(i), uint16(stamp.Dur)
 	}
 	return rest
 }

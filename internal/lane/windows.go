@@ -75,7 +75,7 @@ func (s *Stretch) CatchUpBy(reports int) (more bool) {
 	}
 	r := s.reader()
 	defer r.close()
-	r.parsed = w.layouts
+	r.parsed, r.troubledOnly = w.layouts, true
 	for rest := s.arena.unread(&w.read); len(rest) > 0; rest = s.arena.unread(&w.read) {
 		for done := 0; len(rest) > 0; done++ {
 			if done%gathered == 0 {

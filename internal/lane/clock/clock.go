@@ -10,6 +10,8 @@ import "example.com/freezeframe/report"
 const (
 	// driftPerMillion widens an exchange with its age. NTP assumes 15; phones and laptops are worse.
 	driftPerMillion = 200
+	// driftEvery so many ms, that is one more.
+	driftEvery = 1_000_000 / driftPerMillion
 	// UnsyncedErr is the error of a client's own clock, in ms, when nothing corrects it.
 	UnsyncedErr = 3000
 	// stepTolerance is how far, in ms, t may disagree with dur between two reports before the clock is taken to have stepped or slept.
@@ -47,6 +49,10 @@ func StampOf(h *report.Head) (s Stamp) {
 // Set is StampOf in place.
 func (s *Stamp) Set(h *report.Head) {
 	own, anchored := anchor(h.T, h.Clock())
+	s.set(h, own, anchored)
+}
+
+func (s *Stamp) set(h *report.Head, own Placement, anchored bool) {
 	s.Seq, s.T, s.Dur, s.Anchored, s.Own.End, s.Own.Err, s.Last = h.Seq, h.T, h.Duration(), anchored, own.End, own.Err, h.Last.On()
 }
 
@@ -64,7 +70,7 @@ func anchor(t int64, exchanges []report.Exchange) (Placement, bool) {
 	case low == Always.From:
 		return Placement{}, false
 	case low <= high:
-		return placed(t+(low+high)>>1, (high-low+1)/2), true
+		return between(t, low, high), true
 	}
 	// The exchanges contradict each other. Believe the tightest, and count the gap as error.
 	bestLow, bestHigh := Always.From, Always.To
@@ -78,9 +84,17 @@ func anchor(t int64, exchanges []report.Exchange) (Placement, bool) {
 
 // bounds returns the least and the most that the clock's offset can be at t, by one exchange.
 func bounds(t int64, e *report.Exchange) (low, high int64) {
-	drift := 1 + int64(uint64(abs(t-e.Sent))/(1_000_000/driftPerMillion))
+	drift := driftSince(e.Sent, t)
 	return e.Server - e.Received - drift, e.Server - e.Sent + drift
 }
+
+// driftSince is how far a clock's offset can have moved from an exchange to t.
+func driftSince(sent, t int64) int64 {
+	return 1 + int64(uint64(abs(t-sent))/driftEvery)
+}
+
+// between places t by the least and the most that the clock's offset can be.
+func between(t, low, high int64) Placement { return placed(t+(low+high)>>1, (high-low+1)/2) }
 
 func placed(end, err int64) Placement { return Placement{End: end, Err: int32(min(err, 1<<30))} }
 
@@ -89,12 +103,15 @@ func abs(v int64) int64 { return max(v, -v) }
 // Place places stamps[i], given the session's stamps in order of seq. Stamps
 // beyond the nearest anchored one on either side may be left out.
 // Settled says that no further report of the session can change the result.
-func Place(stamps []Stamp, i int) (at Placement, settled bool) {
-	s := stamps[i]
+func Place(stamps []Stamp, i int) (at Placement, settled bool) { return Bare{}.Place(stamps, i) }
+
+// Place gives what the function Place gives.
+func (b Bare) Place(stamps []Stamp, i int) (at Placement, settled bool) {
+	s := &stamps[i]
 	if s.Anchored {
 		return s.Own, true
 	}
-	back := walk(stamps, i, -1, LookBack)
+	back := b.walkBack(stamps, i)
 	if back.anchor != nil && !back.stepped {
 		return sameClock(s, back), true
 	}
@@ -112,11 +129,11 @@ func Place(stamps []Stamp, i int) (at Placement, settled bool) {
 }
 
 // Unslept returns the earliest that a loose report after a jump of the clock can end: if the jump was a step, and no sleep.
-func Unslept(stamps []Stamp, i int) (earliest int64, jumped bool) {
+func (b Bare) Unslept(stamps []Stamp, i int) (earliest int64, jumped bool) {
 	if stamps[i].Anchored {
 		return 0, false
 	}
-	back := walk(stamps, i, -1, LookBack)
+	back := b.walkBack(stamps, i)
 	switch {
 	case !back.stepped:
 		return 0, false
@@ -127,11 +144,11 @@ func Unslept(stamps []Stamp, i int) (earliest int64, jumped bool) {
 }
 
 // AfterHole returns, for a loose report with no exchange since a missing one just before, how long the reports since then have lasted.
-func AfterHole(stamps []Stamp, i int) (lasted int64, found bool) {
+func (b Bare) AfterHole(stamps []Stamp, i int) (lasted int64, found bool) {
 	if stamps[i].Anchored {
 		return 0, false
 	}
-	back := walk(stamps, i, -1, LookBack)
+	back := b.walkBack(stamps, i)
 	return back.elapsed + stamps[i].Dur, back.missing
 }
 
@@ -160,7 +177,7 @@ func walk(stamps []Stamp, i, direction int, limit int64) (found search) {
 		if found.elapsed > limit {
 			break
 		}
-		found.stepped = found.stepped || abs(later.T-earlier.T-later.Dur) > stepTolerance
+		found.stepped = found.stepped || jumps(earlier, later)
 		found.unsyncedEnd = stamps[next].T + found.elapsed
 		if stamps[next].Anchored {
 			found.anchor = &stamps[next]
@@ -174,7 +191,10 @@ func walk(stamps []Stamp, i, direction int, limit int64) (found search) {
 	return found
 }
 
-func sameClock(s Stamp, found search) Placement {
+// jumps reports whether the clock stepped or slept between two neighbouring reports.
+func jumps(earlier, later *Stamp) bool { return abs(later.T-earlier.T-later.Dur) > stepTolerance }
+
+func sameClock(s *Stamp, found search) Placement {
 	own := found.anchor.Own
 	return placed(own.End+s.T-found.anchor.T, int64(own.Err)+1+found.elapsed*driftPerMillion/1_000_000)
 }
@@ -182,7 +202,7 @@ func sameClock(s Stamp, found search) Placement {
 // acrossStep places a report after a jump of the client's clock, with no exchange since.
 // A jump back can only be a step, which dur sees through. A jump ahead is a step or a
 // sleep: client clocks are off by seconds, so a longer jump is taken for a sleep.
-func acrossStep(s Stamp, back search) Placement {
+func acrossStep(s *Stamp, back search) Placement {
 	own := back.anchor.Own
 	jump := s.T - back.anchor.T - back.elapsed
 	switch {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"iter"
+	"math/bits"
 	"slices"
 
 	"example.com/freezeframe/internal/lane/clock"
@@ -145,16 +146,39 @@ func (a *arrivals) inOrder() []arrivalsIn {
 func (a *arrivals) encode() (totals, body []byte) {
 	var previous int64
 	for _, s := range a.inOrder() {
-		counted, start, last := s.byMs(), len(body), 0
-		for ms := range 1000 {
-			if n := counted.at[ms/32][ms%32]; n > 0 {
-				body = appendRepeat(body, uint64(ms-last), uint64(n))
-				last = ms
-			}
-		}
+		start := len(body)
+		body = s.appendEnds(body)
 		totals, previous = varint.AppendInts(binary.AppendVarint(totals, s.second-previous), s.reports, len(body)-start), s.second
 	}
 	return totals, body
+}
+
+// appendEnds appends each ms in which reports end, and how many do. It goes by a bit for each, as a test of every ms would often be mispredicted.
+func (s *arrivalsIn) appendEnds(dst []byte) []byte {
+	var listed [32][32]uint32
+	var used [32]uint32
+	counts := &listed
+	if s.many != nil {
+		counts = &s.many.at
+		for page := range counts {
+			for i, n := range &counts[page] {
+				used[page] |= min(n, 1) << i
+			}
+		}
+	} else {
+		for _, ms := range s.few {
+			listed[ms/32][ms%32]++
+			used[ms/32] |= 1 << (ms % 32)
+		}
+	}
+	last := 0
+	for page, left := range &used {
+		for ; left != 0; left &= left - 1 {
+			ms := 32*page + bits.TrailingZeros32(left)
+			dst, last = appendRepeat(dst, uint64(ms-last), uint64(counts[page][ms%32])), ms
+		}
+	}
+	return dst
 }
 
 // repeatBits of a gap's varint hold how many reports end there. Zero says that the number follows.
