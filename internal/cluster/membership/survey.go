@@ -32,7 +32,7 @@ type survey struct {
 	mean  float64
 	// slow is what speeds has last found.
 	speeds placement.SpeedWatch
-	slow   []placement.NodeID
+	slow   []placement.SlowNode
 }
 
 func (s *survey) refresh(ctx context.Context, route *dispatch.Client, spansRegions bool) {

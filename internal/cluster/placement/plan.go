@@ -26,7 +26,7 @@ type Facts struct {
 	Load   Load
 	Uneven bool
 	// Slow is what a SpeedWatch has found.
-	Slow []NodeID
+	Slow []SlowNode
 }
 
 // Moving reports whether any group is.
@@ -46,9 +46,10 @@ func (m *Map) MustMove(number uint32) bool {
 }
 
 // Plan returns the next map, or nil if nothing should change now. A group moves one
-// copy at a time. Missing copies come first, then the spread over zones, then even numbers, then even load.
+// copy at a time. Missing copies come first, then the spread over zones, then slow nodes, then even numbers, then even load.
 func (m *Map) Plan(facts Facts) *Map {
 	p := &planner{Map: m.Next(), facts: facts, copies: map[NodeID]int{}, arrivals: map[NodeID]int{}}
+	p.markSlow()
 	for number, g := range p.Groups {
 		p.finish(number, g)
 		for _, r := range g.Members {
@@ -58,7 +59,7 @@ func (m *Map) Plan(facts Facts) *Map {
 		}
 		p.arrivals[g.Joining.Node()]++
 	}
-	for _, step := range []func(number uint32, g *Group){p.repair, p.spread} {
+	for _, step := range []func(number uint32, g *Group){p.repair, p.spread, p.shed} {
 		for number, g := range p.Groups {
 			if !g.Moving() && p.hasMajority(g) {
 				step(number, g)
@@ -68,7 +69,6 @@ func (m *Map) Plan(facts Facts) *Map {
 	p.grow()
 	p.balance()
 	p.release()
-	p.markSlow()
 	if _, mean := p.NodeLoads(facts.Load); mean < idleBytes {
 		for p.balanceLeaders() {
 			p.changed = true
@@ -162,11 +162,19 @@ func (p *planner) target(g *Group, from ReplicaID) *Node {
 		if n.ID == heir {
 			return n
 		}
-		if best == nil || cmp.Or(cmp.Compare(p.inZone(g, n.Zone, from), p.inZone(g, best.Zone, from)), cmp.Compare(p.copies[n.ID], p.copies[best.ID])) < 0 {
+		if best == nil || cmp.Or(cmp.Compare(p.inZone(g, n.Zone, from), p.inZone(g, best.Zone, from)), cmp.Compare(p.fullness(n), p.fullness(best))) < 0 {
 			best = n
 		}
 	}
 	return best
+}
+
+// fullness is a node's copies. A slow one counts as full, so it gets more only where no other node will do.
+func (p *planner) fullness(n *Node) int {
+	if n.Slow {
+		return MaxShards
+	}
+	return p.copies[n.ID]
 }
 
 // move does nothing if there is no target, or it is busy: the best place is worth the wait.
@@ -245,7 +253,7 @@ func (p *planner) balance() {
 				if p.copies[from.Node()] < level || g.Moving() || !p.whole(g) {
 					continue
 				}
-				if to := p.target(g, from); to != nil && p.crowding(g, from, to) <= 0 && p.copies[from.Node()] >= p.copies[to.ID]+2 {
+				if to := p.target(g, from); to != nil && p.crowding(g, from, to) <= 0 && p.copies[from.Node()] >= p.fullness(to)+2 {
 					p.move(uint32(number), g, from, to)
 				}
 			}

@@ -50,7 +50,11 @@ func TestANodeIsSlowOnlyBesideOthersThatAreWell(t *testing.T) {
 			Speeds{1: {Best: 0.2, Mean: 0.2}, 2: {Best: 1, Mean: 0.33}, 3: {Best: 1, Mean: 0.33}}, nil,
 		},
 	} {
-		if got := new(SpeedWatch).Judge(clusterOf(len(c.speeds)), c.speeds, time.Unix(0, 0)); !slices.Equal(got, c.want) {
+		var got []NodeID
+		for _, slow := range new(SpeedWatch).Judge(clusterOf(len(c.speeds)), c.speeds, time.Unix(0, 0)) {
+			got = append(got, slow.ID)
+		}
+		if !slices.Equal(got, c.want) {
 			t.Errorf("%s: the slow nodes are %v, want %v", name, got, c.want)
 		}
 	}
@@ -85,7 +89,80 @@ func TestASlowNodeGetsItsWorkBackOnlyOnceItHasLongBeenWell(t *testing.T) {
 func TestNoNodeIsCalledSlowDuringAnUpgrade(t *testing.T) {
 	m := clusterOf(3)
 	m.Upgraded = SlowNodesFrom - 1
-	if next := m.Plan(Facts{Slow: []NodeID{1}}); next != nil {
+	if next := m.Plan(Facts{Slow: []SlowNode{{ID: 1, Bears: 0.5}}}); next != nil {
 		t.Errorf("the nodes are %+v", next.Nodes)
+	}
+}
+
+// slowCluster follows a plan in which every move is done by the next survey.
+type slowCluster struct {
+	*Map
+	watch SpeedWatch
+	now   time.Time
+}
+
+// run returns how many maps were made.
+func (c *slowCluster) run(lasts time.Duration, speeds Speeds) (maps int) {
+	for end := c.now.Add(lasts); c.now.Before(end); c.now = c.now.Add(5 * time.Second) {
+		facts := Facts{Live: map[NodeID]bool{}, Settled: map[uint32]uint64{}, Slow: c.watch.Judge(c.Map, speeds, c.now)}
+		for _, n := range c.Nodes {
+			facts.Live[n.ID] = true
+		}
+		for number, g := range c.Groups {
+			facts.Settled[number] = g.Epoch
+		}
+		if next := c.Plan(facts); next != nil {
+			c.Map, maps = next, maps+1
+		}
+	}
+	return maps
+}
+
+func (c *slowCluster) copiesOn(id NodeID) (copies int) {
+	for _, g := range c.Shards {
+		if g.On(id) != 0 {
+			copies++
+		}
+	}
+	return copies
+}
+
+func TestANodeThatStaysSlowKeepsOnlyTheCopiesThatItCanBear(t *testing.T) {
+	for name, want := range map[string]struct {
+		zones        string
+		speed        float64
+		before, kept int
+	}{
+		"half speed":           {"aaaaaa", 0.5, 12, 6},
+		"a tenth":              {"abcabc", 0.1, 12, 1},
+		"alone in its zone":    {"abbbcc", 0.1, 24, 24},
+		"no node to take them": {"aaa", 0.1, 24, 24},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var founders []Node
+			for i, zone := range want.zones {
+				founders = append(founders, Node{Addr: fmt.Sprint("n", i), Zone: string(zone)})
+			}
+			c := &slowCluster{Map: Genesis(founders, 24), now: time.Unix(0, 0)}
+			well := slices.Repeat([]float64{1}, len(founders))
+			starved := steadySpeeds(append([]float64{want.speed}, well[1:]...)...)
+			expect := func(when string, copies int) {
+				t.Helper()
+				if got := c.copiesOn(1); got != copies {
+					t.Fatalf("%s it has %d copies, want %d", when, got, copies)
+				}
+			}
+			c.run(time.Hour, steadySpeeds(well...))
+			c.run(shedAfter-time.Minute, starved)
+			expect("at first", want.before)
+			c.run(5*time.Minute, starved)
+			expect("after a while", want.kept)
+			c.watch = SpeedWatch{} // as under another leader of the directory
+			if maps := c.run(time.Hour, starved); maps > 0 {
+				t.Errorf("the map changed %d more times", maps)
+			}
+			c.run(2*WellFor, steadySpeeds(well...))
+			expect("once it is well", want.before)
+		})
 	}
 }
