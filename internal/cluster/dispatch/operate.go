@@ -232,7 +232,7 @@ func (n *NodeStatus) advise(m *placement.Map, d *Description) {
 	if d != nil {
 		n.LostData, n.ReliesOn, n.Halted, n.Failing = d.LostData, d.ReliesOn, d.Halted, len(d.Faults) > 0
 		n.NeedsVouch, n.Warnings = d.NeedsVouch, slices.Concat(d.Faults, d.Warnings, m.Settings.Warnings(d.Flags))
-		n.SpeedPercent = int(math.Ceil(100 * d.Speed.Mean))
+		n.SpeedPercent = int(math.Ceil(100 * d.Speed.Median))
 	}
 	if n.Slow {
 		n.Warnings = append(n.Warnings, fmt.Sprintf("it is slow: its machine has given it far less CPU than the other nodes get, so they do its work until it has been well for %.0f minutes", placement.WellFor.Minutes()))

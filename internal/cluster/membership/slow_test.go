@@ -16,9 +16,9 @@ func TestASlowNodeHandsOverItsLeadsAndKeepsItsVote(t *testing.T) {
 	c := newCluster(t, 3, 6, func(n *node, config *membership.Config) {
 		config.Speed = func() cpuspeed.Speed {
 			if starved.Load() == n {
-				return cpuspeed.Speed{Best: 0.1, Mean: 0.1}
+				return cpuspeed.Speed{Best: 0.1, Median: 0.1}
 			}
-			return cpuspeed.Speed{Best: 1, Mean: 1}
+			return cpuspeed.Speed{Best: 1, Median: 1}
 		}
 	})
 	slow, others := c.nodes[0], c.nodes[1:]

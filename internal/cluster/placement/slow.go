@@ -36,11 +36,11 @@ type watched struct{ well, unwell time.Time }
 
 // Judge returns the slow nodes, the slowest first.
 func (w *SpeedWatch) Judge(m *Map, speeds Speeds, now time.Time) (slow []SlowNode) {
-	var means []float64
+	var medians []float64
 	for _, n := range m.Nodes {
-		means = append(means, speeds[n.ID].Mean)
+		medians = append(medians, speeds[n.ID].Median)
 	}
-	usual, before := cpuspeed.Usual(means), w.slow
+	usual, before := cpuspeed.Usual(medians), w.slow
 	w.slow = map[NodeID]watched{}
 	for _, n := range m.Nodes {
 		speed, last := speeds[n.ID], cmp.Or(before[n.ID], watched{now, now})
@@ -59,12 +59,14 @@ func (w *SpeedWatch) Judge(m *Map, speeds Speeds, now time.Time) (slow []SlowNod
 		slow, w.slow[n.ID] = append(slow, found), last
 	}
 	// At most a third are slow, so those that have recovered make room for others.
-	slices.SortStableFunc(slow, func(a, b SlowNode) int { return cmp.Compare(speeds[a.ID].Mean, speeds[b.ID].Mean) })
+	slices.SortStableFunc(slow, func(a, b SlowNode) int { return cmp.Compare(speeds[a.ID].Median, speeds[b.ID].Median) })
 	return slow[:min(len(slow), len(m.Nodes)/3)]
 }
 
 // HasSlow reports whether any node is slow.
-func (m *Map) HasSlow() bool { return slices.ContainsFunc(m.Nodes, func(n Node) bool { return n.Slow }) }
+func (m *Map) HasSlow() bool {
+	return slices.ContainsFunc(m.Nodes, func(n Node) bool { return n.Slow })
+}
 
 // SlowAt reports whether an address is a slow node's. The map may be nil.
 func (m *Map) SlowAt(addr string) bool {

@@ -20,7 +20,7 @@ func clusterOf(nodes int) *Map {
 func steadySpeeds(speeds ...float64) Speeds {
 	all := Speeds{}
 	for i, speed := range speeds {
-		all[NodeID(i+1)] = cpuspeed.Speed{Best: speed, Mean: speed}
+		all[NodeID(i+1)] = cpuspeed.Speed{Best: speed, Median: speed}
 	}
 	return all
 }
@@ -43,12 +43,9 @@ func TestANodeIsSlowOnlyBesideOthersThatAreWell(t *testing.T) {
 		"beside one that is down":      {steadySpeeds(0.1, 0, 1), nil},
 		"one that has just started":    {steadySpeeds(1, 0, 1), nil},
 		"one of two":                   {steadySpeeds(0.1, 1), nil},
-		"a crowded machine":            {steadySpeeds(0.08, 0.25, 0.3), nil},
-		"starved on a crowded machine": {steadySpeeds(0.05, 0.5, 0.5), []NodeID{1}},
-		"a pause":                      {Speeds{1: {Best: 1, Mean: 0.2}, 2: {Best: 1, Mean: 1}, 3: {Best: 1, Mean: 1}}, nil},
-		"the first to see a shared load": {
-			Speeds{1: {Best: 0.2, Mean: 0.2}, 2: {Best: 1, Mean: 0.33}, 3: {Best: 1, Mean: 0.33}}, nil,
-		},
+		"a crowded machine":            {steadySpeeds(0.13, 0.28, 0.3), nil},
+		"starved on a crowded machine": {steadySpeeds(0.07, 0.27, 0.29), []NodeID{1}},
+		"a pause":                      {Speeds{1: {Best: 1, Median: 0.2}, 2: {Best: 1, Median: 1}, 3: {Best: 1, Median: 1}}, nil},
 	} {
 		var got []NodeID
 		for _, slow := range new(SpeedWatch).Judge(clusterOf(len(c.speeds)), c.speeds, time.Unix(0, 0)) {

@@ -32,7 +32,7 @@ type Health struct {
 	// SilentFor is how many ms ago a client last sent it anything, and SilentStreams counts the streams that should have.
 	SilentFor     int64 `cbor:"8,keyasint,omitempty"`
 	SilentStreams int   `cbor:"9,keyasint,omitempty"`
-	// Speed is its mean, as package cpuspeed has it.
+	// Speed is its median, as package cpuspeed has it.
 	Speed float64 `cbor:"12,keyasint,omitempty"`
 }
 

@@ -1,6 +1,6 @@
 // Package cpuspeed measures how much of the CPU that it wants a process gets from its machine.
 //
-// A speed of 1 means all of it, however busy the process keeps its own cores. It falls when something else
+// A speed of 1 medians all of it, however busy the process keeps its own cores. It falls when something else
 // has them: a neighbour on the machine, the host of a virtual one, a container's quota, or a signal that stops the process.
 package cpuspeed
 
@@ -24,8 +24,9 @@ const (
 
 // Speed is a process's over the last 14 seconds. It is zero until so many have been measured.
 type Speed struct {
-	// Best is that of its best two seconds.
-	Best, Mean float64
+	// Best and Median are of its samples. A process's best is compared with the others' medians: under a load
+	// that all share, those fall well before it does, and rise well after.
+	Best, Median float64
 }
 
 // Meter measures the speed of this process.
@@ -62,11 +63,8 @@ func (m *Meter) run(ctx context.Context) {
 }
 
 func summarize(speeds []float64) *Speed {
-	s := &Speed{Best: slices.Max(speeds)}
-	for _, speed := range speeds {
-		s.Mean += speed / float64(len(speeds))
-	}
-	return s
+	sorted := slices.Sorted(slices.Values(speeds))
+	return &Speed{Best: sorted[len(sorted)-1], Median: sorted[len(sorted)/2]}
 }
 
 // watch naps for sampleTime.

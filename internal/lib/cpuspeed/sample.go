@@ -40,7 +40,7 @@ func (s *sample) speed() float64 {
 	served := share(s.ran, s.waited) * share(s.busy, s.stolen)
 	// Its threads also wait for each other. So others are blamed for no more than they have taken.
 	leftByOthers := share(s.ran+s.idle, s.busy-s.ran+s.stolen)
-	return min(awake, max(served, leftByOthers))
+	return awake * max(served, leftByOthers)
 }
 
 // share is what part is of the sum. It is 1 if either is unknown, as when the kernel does not count it or the cores have changed.

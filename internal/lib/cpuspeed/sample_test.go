@@ -2,6 +2,7 @@ package cpuspeed
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 )
@@ -44,5 +45,17 @@ func TestThreadsThatComeOrGoAreLeftOut(t *testing.T) {
 	s.addKernels(counters{threads: map[int]thread{1: {5, 5}, 2: {90, 90}}}, counters{threads: map[int]thread{1: {6, 8}, 3: {70, 70}}})
 	if s.ran != 1 || s.waited != 3 {
 		t.Errorf("it ran for %d and waited for %d", s.ran, s.waited)
+	}
+}
+
+func TestALoadThatAllShareMakesNobodySlowAsItComesOrGoes(t *testing.T) {
+	calm, crowded := slices.Repeat([]float64{1}, samples+2), slices.Repeat([]float64{0.02}, samples+2)
+	history := slices.Concat(calm, crowded, calm)
+	for at := range len(history) - samples - 1 {
+		// Processes take their samples at different times.
+		early, late := summarize(history[at+2:at+2+samples]), summarize(history[at:at+samples])
+		if early.Slow(Usual([]float64{late.Median})) || late.Slow(Usual([]float64{early.Median})) {
+			t.Errorf("at sample %d, one of %+v and %+v is slow", at, early, late)
+		}
 	}
 }

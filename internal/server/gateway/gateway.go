@@ -216,7 +216,7 @@ func (f *gateway) serve(ctx context.Context, socket net.Listener, member *node.N
 			serves := !port.TurnsAway() && !state.contact.CutOff() && member.Route.Estranged() == nil
 			expects := expectsClients.Swap(false)
 			silence, silent := port.Silence()
-			return wayin.Health{Serves: serves, InUse: inUse || expects || port.TurnsAway(), Overloaded: overloaded, SilentFor: silence.Milliseconds(), SilentStreams: silent, Speed: f.Speed.Speed().Mean}
+			return wayin.Health{Serves: serves, InUse: inUse || expects || port.TurnsAway(), Overloaded: overloaded, SilentFor: silence.Milliseconds(), SilentStreams: silent, Speed: f.Speed.Speed().Median}
 		},
 	}
 	background.Go(func() {

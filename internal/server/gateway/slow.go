@@ -20,9 +20,9 @@ func (d *slowDoor) turnsAway() bool { return d.slow() && d.arrived.Add(1)%takenO
 
 // slowerThanOthers compares an edge with the gateways that the nodes have told it of. So the quickest is never slow.
 func slowerThanOthers(own cpuspeed.Speed, others []wayin.Other) bool {
-	var means []float64
+	var medians []float64
 	for _, other := range others {
-		means = append(means, other.Speed)
+		medians = append(medians, other.Speed)
 	}
-	return own.Slow(cpuspeed.Usual(means))
+	return own.Slow(cpuspeed.Usual(medians))
 }

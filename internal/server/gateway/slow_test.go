@@ -20,7 +20,7 @@ func TestASlowEdgeSendsMostNewClientsToQuickerOnes(t *testing.T) {
 		"the other runs 4.0.0":    {0.1, []wayin.Other{{}}, 100},
 		"it has not measured yet": {0, []wayin.Other{{Speed: 1}}, 100},
 	} {
-		door, taken := slowDoor{slow: func() bool { return slowerThanOthers(cpuspeed.Speed{Best: c.own, Mean: c.own}, c.others) }}, 0
+		door, taken := slowDoor{slow: func() bool { return slowerThanOthers(cpuspeed.Speed{Best: c.own, Median: c.own}, c.others) }}, 0
 		for range 100 {
 			if !door.turnsAway() {
 				taken++
