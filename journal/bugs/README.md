@@ -558,6 +558,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [`status` said nothing of the waits around a vouch](status-hides-a-vouchs-waits.md).
 - [A node crashed just when it needed a vouch](stranded-copy-panics.md).
 - [A vouch that was refused gave data up later](refused-vouch-kept.md).
+- [Leaders stood again for a loss that had not happened](overtaken-rejection.md).
 
 ## Disks, panics and hangs
 

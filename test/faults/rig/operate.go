@@ -29,6 +29,7 @@ type status struct {
 		Copies int
 		Leads  int
 		Slow   bool
+		Speed  int `json:"speed_percent"`
 		Load   int `json:"load_percent"`
 	}
 	Shards []struct {
@@ -92,10 +93,16 @@ func within(ctx context.Context, patience time.Duration, attempt func() error) e
 	}
 }
 
+func (r *Rig) statusAt(ctx context.Context, p *Process) (s status, err error) {
+	body, err := r.Call(ctx, http.MethodGet, p, "/v1/status")
+	err = errors.Join(err, json.Unmarshal(body, &s))
+	return s, err
+}
+
 // placed says why the shards do not all have a leader and three current copies on these nodes, spread evenly.
 func (r *Rig) placed(ctx context.Context, nodes []*Process) (s status, err error) {
-	body, err := r.Call(ctx, http.MethodGet, nodes[0], "/v1/status")
-	if err := errors.Join(err, json.Unmarshal(body, &s)); err != nil {
+	s, err = r.statusAt(ctx, nodes[0])
+	if err != nil {
 		return s, err
 	}
 	copies := map[string]int{}
@@ -122,9 +129,8 @@ func (r *Rig) placed(ctx context.Context, nodes []*Process) (s status, err error
 
 // led says why, as far as a process can see, not every shard has a leader.
 func (r *Rig) led(ctx context.Context, p *Process) error {
-	var s status
-	body, err := r.Call(ctx, http.MethodGet, p, "/v1/status")
-	if err := errors.Join(err, json.Unmarshal(body, &s)); err != nil {
+	s, err := r.statusAt(ctx, p)
+	if err != nil {
 		return err
 	}
 	for _, shard := range s.Shards {

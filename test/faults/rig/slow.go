@@ -1,25 +1,31 @@
 package rig
 
 import (
-	"encoding/json"
-	"errors"
 	"fmt"
-	"net/http"
 	"time"
 
 	"example.com/freezeframe/test/faults/record"
 )
 
-// SlowNode leaves its mark on the cluster for minutes, and is not noticed on a crowded machine. So no Schedule draws it.
+// SlowNode leaves its mark on the cluster for minutes, so no Schedule draws it.
 const SlowNode = "slow-node"
 
-// relievedWithin is how soon a slow node must have lost its leads.
-const relievedWithin = 30 * time.Second
+const (
+	// relievedWithin is how soon a slow node must have lost its leads.
+	relievedWithin = 30 * time.Second
+	// uncrowdedPercent is a speed that nodes have on a machine with cores to spare.
+	uncrowdedPercent = 90
+)
 
 // slowNode lets one node run for a tenth or a half of the time. The others must take over its leads, and keep them.
 func (n *Nemesis) slowNode() error {
-	run := throttlePeriod / 10
-	if n.coin() {
+	s, err := n.statusAt(n.ctx, n.others(n.victim)[0])
+	if err != nil {
+		return err
+	}
+	// Half speed is meant to go unnoticed on a crowded machine.
+	run, crowded := throttlePeriod/10, s.Nodes[0].Speed < uncrowdedPercent
+	if n.coin() && !crowded {
 		run = throttlePeriod / 2
 	}
 	defer throttle(run, n.victim)()
@@ -30,9 +36,8 @@ func (n *Nemesis) slowNode() error {
 }
 
 func (n *Nemesis) victimIsRelieved() error {
-	var s status
-	body, err := n.Call(n.ctx, http.MethodGet, n.others(n.victim)[0], "/v1/status")
-	if err := errors.Join(err, json.Unmarshal(body, &s)); err != nil {
+	s, err := n.statusAt(n.ctx, n.others(n.victim)[0])
+	if err != nil {
 		return err
 	}
 	othersLead := 0
