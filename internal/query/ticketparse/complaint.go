@@ -84,12 +84,15 @@ func (t *Ticket) Complaints() (made []verdict.Complaint) {
 	return made
 }
 
-// ComplaintsAs is Complaints once the names in the text are known. It ends in OfOther if the text may complain of something else.
+// ComplaintsAs is Complaints once the names in the text are known. It has OfOther if the text may complain of something else.
 //
 // No list has every wording, so words are not taken for a freeze by default. If none is recognised, all that goes beyond
 // a person, a room, a time and courtesies is such a complaint. Beside a recognised one, it takes a clause of its own.
 func (t *Ticket) ComplaintsAs(read *Readings) []verdict.Complaint {
 	made, m := t.Complaints(), read.text
+	if slices.Contains(made, verdict.OfOther) {
+		return made
+	}
 	for c := m.clauseAt(0); c.first < c.end; c = m.clauseAt(c.end) {
 		if len(made) == 0 && m.saysSomething(c) || len(made) > 0 && m.mayComplainToo(c) {
 			return append(made, verdict.OfOther)
