@@ -14,6 +14,7 @@ A room of 1,100 is enough, and takes under a minute. A ticket from a room of 60,
 | A viewer's link, or a relay, was blamed for an uplink | The viewer had no time exchanges and their clock had stepped, so the witnesses were asked about another minute | Such a clock is held against `joined_at` and the count of its reports. If it strays, no verdict rests on its time |
 | A background tab's link was blamed for its relay | Its report is a minute long. In a minute some on every relay have trouble, which passed for a provider | For a vague episode, those in step must outnumber those who had trouble at other times |
 | Its lost speech got "no episode" | A second of it in a minute passes for the hiccups of an ordinary line | It is a doubt if the viewer's other reports have far less |
+| A healthy relay was blamed for 30 s on a background tab's ticket, while the host's uplink held their reports up | The tab's report also took in the time before the outage. The host's checks of that time were answered, which passed for a working uplink | Answers clear a sender in a long report only if their own reports cover the loss |
 | Viewers of a small picture were told that their app may be at fault | The uplink lost half of its packets, which left no whole frame of that picture, and some of the larger one | A heavy loss that lasts explains it |
 | A speaker's uplink and the viewer's relay cost about as much, and neither was named | That doubt is for a fault that another may hide. Two that crowds shared are both proven and dated | The costlier is named |
 | A viewer's brief loss was named in place of a sender's long outage | It was credited with half of the outage, in which it may have gone on | It gets nothing for the time in which other senders came well |

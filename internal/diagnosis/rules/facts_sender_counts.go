@@ -142,7 +142,12 @@ func senderLostBesideTheCore(f *facts) bool {
 func senderStayedInTouch(f *facts) bool {
 	// Round trips alone change too irregularly to show the pace. A sender who watches nobody hears only the answers, seconds apart.
 	paceShows := f.sender.HeardRelay || f.sender.CountsChecks
-	return paceShows && senderAnsweredAsUsual(f) && outageLeftNoMarkAtSender(f)
+	return paceShows && senderAnsweredAsUsual(f) && outageLeftNoMarkAtSender(f) && !answersMayPrecedeOutage(f)
+}
+
+// answersMayPrecedeOutage: a long report also takes in the time before the outage, and the sender's reports may be of that time alone.
+func answersMayPrecedeOutage(f *facts) bool {
+	return f.Coarse && !f.search.Senders[f.From].ReportedOn(f.CoreSpan())
 }
 
 // outageLeftNoMarkAtSender: nothing came, and the sender neither lost packets nor gave its relay up.

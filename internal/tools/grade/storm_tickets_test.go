@@ -108,6 +108,7 @@ func TestFirstAnswersInAStorm(t *testing.T) {
 		{"the one with the worst fault ends too late to be read", small(13100004, mix.Tabs, "u-287", -241_043, 58_957, 100_000), 1100, "gru-10000-14", true},
 		{"its own loss may lie in the span, beside a lesser one that was shared", small(13100007, mix.Tabs, "u-1038", 71_424, 87_887, 120_000), 1100, "u-1038", true},
 		{"it ends as a sender's outage begins", small(13100008, mix.Tabs, "u-227", -120_000, 180_000, 28_591), 1100, "u-1", true},
+		{"the sender's reports cover only its part before their outage", small(13100005, mix.Tabs, "u-396", -45_311, 134_689, 135_000), 1100, "u-1", true},
 		{"a speaker's outage goes on through their relay's lighter loss, and both end together", small(13100009, "", "u-543", 2000, 25_000, 60_000), 1100, "u-2", false},
 		{"the uplink that failed first still holds its speaker's reports up", small(13160005, mix.Tabs, "u-265", -139_844, 40_156, 42_121), 1100, "u-3", true},
 		{"a speaker's uplink and the viewer's relay cost about as much", small(314, "", "u-100", 75_264, 96_435, 143_418), 1100, "u-1", false},
