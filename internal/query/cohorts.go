@@ -112,7 +112,7 @@ func (r *cohortReading) search(ctx context.Context, c incident.Case) (*cohort.Fi
 	votes, err := r.inquest.wholeVotes(ctx, &question)
 	// The totals add up every room on every relay, so they are read only once they are known to be of use.
 	if err == nil && r.onlySettled && votes.Evidence[0].Watermark >= question.Until {
-		question.Wants = []relayvote.Want{{Relay: relayvote.AllRelays, Seconds: scope.Reads()}}
+		question.Wants, question.Pooled = []relayvote.Want{{Relay: relayvote.AllRelays, Seconds: scope.Reads(), Pooled: true}}, true
 		votes, err = r.inquest.wholeVotes(ctx, &question)
 	}
 	if err != nil {

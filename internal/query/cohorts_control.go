@@ -115,11 +115,11 @@ func (o *others) searchCohorts(scope cohort.Scope, relay string) (now, then *coh
 
 // settledVotes returns a hash of the totals of all relays in some seconds. Each mark that a control reads is also a vote, so it stands for them too.
 func (o *others) settledVotes(seconds relayvote.Seconds, relay string) (uint64, error) {
-	want := relayvote.Want{Relay: relayvote.AllRelays, About: relay, Seconds: seconds}
+	want := relayvote.Want{Relay: relayvote.AllRelays, About: relay, Seconds: seconds, Pooled: true}
 	if err := o.fetch([]relayvote.Question{{Relay: relay}}, func(relayvote.Question) relayvote.Want { return want }); err != nil {
 		return 0, err
 	}
-	return hashOf(o.read[want]), o.gap
+	return hashOf(relayvote.Pool(o.read[want], seconds)), o.gap // the same whichever totals came apart
 }
 
 // hashOf is never 0.

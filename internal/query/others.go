@@ -32,6 +32,9 @@ type VotesQuestion struct {
 	Passive bool
 	// Incident says that no ticket asks, but the search for incidents.
 	Incident bool
+	// Pooled says that each of its wants of totals is Pooled. Apart has more relays whose totals must then stay out of the pool.
+	Pooled bool     `cbor:",omitempty"`
+	Apart  []string `cbor:",omitempty"`
 }
 
 // Votes answers a VotesQuestion.
@@ -111,12 +114,12 @@ func (o *others) Compare(questions ...relayvote.Question) ([]relayvote.Control, 
 	wantOf := func(q relayvote.Question) relayvote.Want {
 		return relayvote.Want{Relay: q.Relay, Seconds: q.Reads(o.reads)}
 	}
-	if err := o.fetchControls(questions, wantOf); err != nil {
+	if err := o.fetchControls(questions, wantOf, totalsBeside); err != nil {
 		return nil, err
 	}
 	controls := make([]relayvote.Control, len(questions))
 	for i, q := range questions {
-		controls[i] = o.heedCohorts(q, o.control(q, wantOf(q), relayvote.Compare))
+		controls[i] = o.heedCohorts(q, o.control(q, wantOf(q), totalsBeside, relayvote.Compare))
 	}
 	return controls, nil
 }
@@ -126,14 +129,24 @@ func totalsBeside(accused relayvote.Want) relayvote.Want {
 	return relayvote.Want{Relay: relayvote.AllRelays, About: accused.Relay, Seconds: accused.Seconds}
 }
 
+// poolBeside is totalsBeside for a control that reads only the sum of the other relays.
+func poolBeside(accused relayvote.Want) relayvote.Want {
+	want := totalsBeside(accused)
+	want.Pooled = true
+	return want
+}
+
+// beside is totalsBeside or poolBeside.
+type beside func(accused relayvote.Want) relayvote.Want
+
 // fetchControls fetches, in one round, the accused relays' rooms and the totals beside them. The rooms have mostly been read already.
-func (o *others) fetchControls(questions []relayvote.Question, accusedIn func(relayvote.Question) relayvote.Want) error {
-	return o.fetch(questions, func(q relayvote.Question) relayvote.Want { return totalsBeside(accusedIn(q)) }, accusedIn)
+func (o *others) fetchControls(questions []relayvote.Question, accusedIn func(relayvote.Question) relayvote.Want, rest beside) error {
+	return o.fetch(questions, func(q relayvote.Question) relayvote.Want { return rest(accusedIn(q)) }, accusedIn)
 }
 
 // control answers a question from what fetchControls has read.
-func (o *others) control(q relayvote.Question, accused relayvote.Want, answer judge[relayvote.Control]) relayvote.Control {
-	totals := changesIn(o.read[totalsBeside(accused)])
+func (o *others) control(q relayvote.Question, accused relayvote.Want, rest beside, answer judge[relayvote.Control]) relayvote.Control {
+	totals := changesIn(o.read[rest(accused)])
 	if o.gap == nil { // Otherwise the relay's rooms that are out of reach would pass for strangers.
 		rooms := changesIn(slices.Concat(o.read[accused], o.ownVotes[accused]))
 		totals.now = relayvote.WithoutStrangers(q.Relay, accused.Seconds, totals.now, rooms.now)
@@ -175,6 +188,7 @@ func (o *others) fetchWants(wants []relayvote.Want) error {
 	if len(q.Wants) == 0 || o.relays == nil {
 		return nil
 	}
+	q.Pooled = !slices.ContainsFunc(wants, func(w relayvote.Want) bool { return w.Relay == relayvote.AllRelays && !w.Pooled })
 	// Once a gap has left the verdict provisional, its later rounds need not wait for the shard that is missing.
 	if lacking := o.noFinalYet && o.gap != nil && !o.final(); o.closed && !lacking {
 		q.Until = o.reads.To

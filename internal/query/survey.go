@@ -32,7 +32,7 @@ func (o *others) Survey(questions ...relayvote.Question) ([]relayvote.Survey, er
 			stretches = append(stretches, stretchOf(questions[i].Relay, s.Chronic))
 		}
 	}
-	if err := o.fetchControls(stretches, roomsOver); err != nil {
+	if err := o.fetchControls(stretches, roomsOver, poolBeside); err != nil {
 		return nil, err
 	}
 	for i, s := range surveys {
@@ -57,7 +57,7 @@ func (o *others) compareRates(relay string, c *relayvote.Chronic) relayvote.Cont
 		return relayvote.Uncontrolled // the rooms that are out of reach may have had the same trouble
 	}
 	stretch := stretchOf(relay, c)
-	control := o.control(stretch, roomsOver(stretch), func(_ relayvote.Question, _ relayvote.Seconds, totals []relayvote.Tally) relayvote.Control {
+	control := o.control(stretch, roomsOver(stretch), poolBeside, func(_ relayvote.Question, _ relayvote.Seconds, totals []relayvote.Tally) relayvote.Control {
 		return c.CompareRates(relay, totals)
 	})
 	// The victims' tags may show a provider. An incident needs no such doubt, as it asks several rooms who was hit.
@@ -83,7 +83,7 @@ func (q *inquest) chronicParts(ctx context.Context, c incident.Case, mayWait boo
 	}
 	o := q.othersFor(ctx, votes.span.Widen(0, relayvote.GuardMs))
 	chronic.Seconds = chronic.Seconds.Intersect(votes.table.Seconds)
-	err = o.fetchControls([]relayvote.Question{stretchOf(c.Relay, chronic)}, roomsOver)
+	err = o.fetchControls([]relayvote.Question{stretchOf(c.Relay, chronic)}, roomsOver, poolBeside)
 	if err = cmp.Or(err, o.gap); err != nil {
 		return nil, err
 	}

@@ -21,7 +21,9 @@ func splitTotals(q *query.VotesQuestion) (recent *query.VotesQuestion, past []re
 	recent.Wants = slices.Clone(q.Wants)
 	border := time.Now().Add(-onlyStragglersAfter).Unix()
 	for i, want := range q.Wants {
-		want.Seconds.Next = min(want.Seconds.Next, border)
+		if !q.Pooled { // A pool is compared over minutes, so its last seconds matter no more than the others.
+			want.Seconds.Next = min(want.Seconds.Next, border)
+		}
 		if want.Relay == relayvote.AllRelays && !want.Named && want.Seconds.Len() > 0 {
 			past, places = append(past, want), append(places, i)
 			recent.Wants[i].Seconds.First = want.Seconds.Next
@@ -41,7 +43,7 @@ func (r *Router) votesWhileOpen(ctx context.Context, q *query.VotesQuestion) *qu
 	if err != nil || votes.Gap != nil || havePassed(votes.Evidence, q.Until) {
 		return nil
 	}
-	paged, err := r.Votes(ctx, &query.VotesQuestion{Wants: past, Incident: true})
+	paged, err := r.Votes(ctx, &query.VotesQuestion{Wants: past, Incident: true, Pooled: q.Pooled})
 	if err != nil || paged.Gap != nil {
 		return nil
 	}

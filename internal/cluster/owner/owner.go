@@ -48,6 +48,8 @@ type Keeper struct {
 	now    func() time.Time
 	pages  *ttlcache.Cache[pageKey, *page]
 	marks  *lru.Cache[string, mark]
+	// accused has when a pool was last wanted beside each relay.
+	accused *lru.Cache[string, time.Time]
 
 	mu sync.Mutex
 	// flights has the pages of totals that are being gathered.
@@ -64,7 +66,11 @@ type mark struct {
 // NewKeeper returns a keeper that holds nothing. Its clock must not go back.
 func NewKeeper(shards Shards, now func() time.Time) *Keeper {
 	marks, _ := lru.New[string, mark](marksKept) // fails only for a size of zero
-	return &Keeper{Spawn: func(work func()) { go work() }, shards: shards, now: now, pages: ttlcache.New[pageKey, *page](keptBytes), marks: marks, flights: map[pageKey]*flight{}}
+	accused, _ := lru.New[string, time.Time](mostAccused)
+	return &Keeper{
+		Spawn: func(work func()) { go work() }, shards: shards, now: now,
+		pages: ttlcache.New[pageKey, *page](keptBytes), marks: marks, accused: accused, flights: map[pageKey]*flight{},
+	}
 }
 
 // Age frees the pages that nobody has read of late. It should be called every few seconds.
@@ -74,6 +80,7 @@ func (k *Keeper) Age() { k.pages.Age(k.now().UnixMilli(), unusedLife.Millisecond
 // The caller must not change the tallies' counts.
 func (k *Keeper) Answer(ctx context.Context, q *query.VotesQuestion, board *notice.Board) (*query.Votes, error) {
 	r := reading{Keeper: k, board: board, at: k.now(), incident: q.Incident}
+	q, r.apart = k.withAllAccused(q)
 	votes := &query.Votes{Evidence: make([]relayvote.Evidence, len(q.Wants)), Passed: k.havePassed(q)}
 	if votes.Passed {
 		q = new(*q)

@@ -30,6 +30,7 @@ type pageKey struct {
 	incident bool
 	// partial keeps a page with a gap from replacing one whose settled seconds are whole.
 	partial bool
+	pooled  bool
 }
 
 // page is the votes on one relay in pageSeconds, from all shards. Only refreshing ever changes.
@@ -37,6 +38,8 @@ type page struct {
 	first   int64
 	tallies []relayvote.Tally
 	whole   []relayvote.RoomID
+	// apart has the groups that a page of pooled totals has beside its pool.
+	apart *relayvote.Groups
 	// watermark and expired are as the shards gave them. The board had stamp, and the time was at, before they were asked.
 	watermark, expired int64
 	stamp              uint64
@@ -65,6 +68,8 @@ type reading struct {
 	board    *notice.Board
 	at       time.Time
 	incident bool
+	// apart is set if the question's totals are pooled. It has the groups that its gatherings keep out of the pool.
+	apart *relayvote.Groups
 	// exact says that the answer must hold all that was acknowledged before the question.
 	exact bool
 	// renewsNone says that an open page will do until it is too old, as somebody else sees to its renewal.
@@ -78,7 +83,7 @@ func (r *reading) withoutRenewing() *reading {
 }
 
 func (r *reading) keyOf(want relayvote.Want, first int64, forOneRelay bool) pageKey {
-	key := pageKey{relay: want.Relay, first: first, incident: r.incident}
+	key := pageKey{relay: want.Relay, first: first, incident: r.incident, pooled: r.apart != nil && want.Relay == relayvote.AllRelays}
 	if forOneRelay {
 		key.about = "about " + want.About
 	}
@@ -93,13 +98,30 @@ func (r *reading) partialKey(want relayvote.Want, first int64) pageKey {
 
 // kept returns the page from a second on, if it is kept and good enough for a want.
 func (r *reading) kept(want relayvote.Want, first int64) *page {
-	for _, key := range [...]pageKey{r.keyOf(want, first, false), r.keyOf(want, first, true), r.partialKey(want, first)} {
-		p, found := r.pages.Get(key)
-		if found && r.accepts(p, min(want.Seconds.Next, first+pageSeconds)-1) {
+	keys := []pageKey{r.keyOf(want, first, false), r.keyOf(want, first, true), r.partialKey(want, first)}
+	if r.incident { // It reads the tickets' pages too, and first, as a storm keeps those fresh.
+		ofTickets := keys[0]
+		ofTickets.incident = false
+		if p, found := r.pages.Get(ofTickets); found && p.serves(ofTickets, want) && r.withoutRenewing().accepts(p, lastIn(want, first)) {
+			return p
+		}
+	}
+	for _, key := range keys {
+		if p, found := r.pages.Get(key); found && p.serves(key, want) && r.accepts(p, lastIn(want, first)) {
 			return p
 		}
 	}
 	return nil
+}
+
+// lastIn returns the last second that is wanted of the page from a second on.
+func lastIn(want relayvote.Want, first int64) int64 {
+	return min(want.Seconds.Next, first+pageSeconds) - 1
+}
+
+// serves reports whether a page has the total of the relay that a want is about.
+func (p *page) serves(key pageKey, want relayvote.Want) bool {
+	return !key.pooled || p.apart.Has(relayvote.TotalID(want.About))
 }
 
 // accepts reports whether a page will do up to a second.
@@ -138,7 +160,7 @@ func (r *reading) takeKept(votes *query.Votes, evidence *relayvote.Evidence, wan
 // split cuts what has been gathered into pages. It adds up each room's tallies, and so the totals of all shards.
 func (r *reading) split(seconds relayvote.Seconds, evidence *relayvote.Evidence, of *Gathered) (pages []*page) {
 	for first := seconds.First; first < seconds.Next; first += pageSeconds {
-		p := &page{first: first, watermark: evidence.Watermark, expired: of.Expired, stamp: r.board.Stamp(first)}
+		p := &page{first: first, apart: r.apart, watermark: evidence.Watermark, expired: of.Expired, stamp: r.board.Stamp(first)}
 		if !of.OnlySettled {
 			p.at = r.at
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"sync"
+	"time"
 
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/lib/apierr"
@@ -20,6 +21,36 @@ import (
 const flightLimit = refreshAfter * 5 / 6
 
 var errGathering = apierr.New(apierr.Unavailable, "the rooms on other relays were not read in time")
+
+// A page of pooled totals keeps the relays apart that were accused within accusedLife, so that all their controls share it.
+const accusedLife, mostAccused = time.Minute, 256
+
+// withAllAccused returns a question whose pools leave out all of those relays, and their groups. These are nil if it wants no pool.
+func (k *Keeper) withAllAccused(q *query.VotesQuestion) (*query.VotesQuestion, *relayvote.Groups) {
+	var accused []string
+	now := k.now()
+	for _, want := range q.Wants {
+		if q.Pooled && want.Relay == relayvote.AllRelays {
+			k.accused.Add(want.About, now)
+			accused = append(accused, want.About)
+		}
+	}
+	if len(accused) == 0 {
+		return q, nil
+	}
+	for _, relay := range k.accused.Keys() {
+		if at, _ := k.accused.Peek(relay); now.Sub(at) < accusedLife {
+			accused = append(accused, relay)
+		}
+	}
+	groups := new(relayvote.Groups)
+	for _, relay := range accused {
+		groups.Add(relay)
+	}
+	q = new(*q)
+	q.Apart = accused
+	return q, groups
+}
 
 // probeTotals reads the totals' watermark alone, which is cheap. It returns that, and whether it proves them open.
 func (r *reading) probeTotals(ctx context.Context, q *query.VotesQuestion) (watermark int64, open bool, _ error) {

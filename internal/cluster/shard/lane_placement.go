@@ -159,7 +159,9 @@ func (s *Shard) number(a *assignment, c *command.Assign, session *report.Session
 		home.head.Overflow++
 	}
 	a.add(session.ID, number)
-	home.partOfRoom.Store(true)
+	if !home.partOfRoom.Swap(true) {
+		s.votes.totals.lanesChanged.Add(1)
+	}
 	return number
 }
 

@@ -204,7 +204,7 @@ func (m *ownersModel) Gather(_ context.Context, q *query.VotesQuestion) (*owner.
 		m.seen["all watermarks are read"]++
 	}
 	all := &owner.Gathered{Votes: query.Votes{Evidence: []relayvote.Evidence{{Watermark: clock.Always.To}}}, Slowest: []uint32{0}}
-	asked, floors := &shard.VotesQuestion{Wants: q.Wants, FoundingShards: len(m.all)}, m.ownerOf(q.Wants[0].Relay).Board().Floors
+	asked, floors := &shard.VotesQuestion{Wants: q.Wants, Pooled: q.Pooled, Apart: q.Apart, FoundingShards: len(m.all)}, m.ownerOf(q.Wants[0].Relay).Board().Floors
 	for _, s := range m.all {
 		replica := s.Shard
 		if s.down {

@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/lane/votes"
@@ -17,17 +18,22 @@ const sealedTotalsBytes = 16 << 20
 type sealedTotals struct {
 	// adding lets the questions that lack a page wait for the first of them.
 	adding sync.Mutex
-	pages  *ttlcache.Cache[int64, sealedPage]
+	pages  *ttlcache.Cache[int64, *sealedPage]
+	// lanesChanged must rise after a lane has been erased, or its room has got a second.
+	lanesChanged atomic.Uint64
 }
 
 // sealedPage is good for as long as exactly these blocks hold its seconds, since a block never changes.
 type sealedPage struct {
 	blocks []blockKey
 	totals *votes.SealedTotals
+	// inPieces has those of its lanes that are not all of a room that is still there, as of a value of lanesChanged.
+	inPieces []uint64
+	asOf     uint64
 }
 
 // sealedTotalsOf returns the totals of a page in the blocks up to a log index.
-func (s *Shard) sealedTotalsOf(page relayvote.Seconds, sealed uint64) (*votes.SealedTotals, error) {
+func (s *Shard) sealedTotalsOf(page relayvote.Seconds, sealed uint64) (*sealedPage, error) {
 	blocks, err := listVoteBlocks(s.store.AllBlocks, votes.LanesOfEveryRelay(page), page, sealed)
 	if err != nil {
 		return nil, err
@@ -36,14 +42,26 @@ func (s *Shard) sealedTotalsOf(page relayvote.Seconds, sealed uint64) (*votes.Se
 	kept := &s.votes.totals
 	kept.adding.Lock()
 	defer kept.adding.Unlock()
-	if p, found := kept.pages.Get(page.First); found && slices.Equal(p.blocks, keys) {
-		return p.totals, nil
+	p := &sealedPage{blocks: keys, asOf: kept.lanesChanged.Load()}
+	if known, found := kept.pages.Get(page.First); found && slices.Equal(known.blocks, keys) {
+		if known.asOf == p.asOf {
+			return known, nil
+		}
+		p.totals = known.totals
+	} else if p.totals, err = votes.AddUpSealed(page, func(read func([]byte) error) error { return s.readVoteBlocksOf(blocks, read) }); err != nil {
+		return nil, err
 	}
-	totals, err := votes.AddUpSealed(page, func(read func([]byte) error) error { return s.readVoteBlocksOf(blocks, read) })
-	if err == nil {
-		kept.pages.Put(page.First, sealedPage{keys, totals}, totals.Bytes())
+	for _, lane := range p.totals.Lanes() {
+		owner, err := s.ownerOf(lane)
+		if err != nil {
+			return nil, err
+		}
+		if owner.inPieces() {
+			p.inPieces = append(p.inPieces, lane)
+		}
 	}
-	return totals, err
+	kept.pages.Put(page.First, p, p.totals.Bytes())
+	return p, nil
 }
 
 func blockKeysOf(blocks []history.Block) []blockKey {

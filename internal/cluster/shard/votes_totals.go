@@ -7,26 +7,42 @@ import (
 	"example.com/freezeframe/internal/lane/votes"
 )
 
-// readTotals adds this shard's part of the totals of all relays to the evidence.
+// readTotals adds this shard's part of the totals of all relays to the evidence. Unless apart is nil, it pools all other groups.
 // A room that is all here, and has nothing late or erased, goes into the totals. Any other is passed on in pieces.
-func (s *Shard) readTotals(evidence *relayvote.Evidence, want relayvote.Want) error {
+func (s *Shard) readTotals(evidence *relayvote.Evidence, want relayvote.Want, apart *relayvote.Groups) error {
+	totals := relayvote.Totals{Seconds: want.Seconds, Apart: apart}
+	// A straggler then costs the seconds of its own page alone. But a room is named for how it fared in all the seconds.
+	parts := votes.PagesOver(want.Seconds)
+	if want.Named {
+		parts = []relayvote.Seconds{want.Seconds}
+	}
+	for _, seconds := range parts {
+		part := want
+		part.Seconds = seconds.Intersect(want.Seconds)
+		if err := s.addToTotals(evidence, &totals, part); err != nil {
+			return err
+		}
+	}
+	evidence.Tallies = append(evidence.Tallies, totals.Tallies()...)
+	return nil
+}
+
+func (s *Shard) addToTotals(evidence *relayvote.Evidence, totals *relayvote.Totals, want relayvote.Want) error {
 	sums := s.votes.SumLanes(want)
 	defer sums.Release()
-	totals, inPieces := relayvote.Totals{Seconds: want.Seconds}, lanesInPieces{shard: s, known: map[uint64]bool{}}
-	wantedApart := inPieces.has
-	if want.Named {
-		wantedApart = func(uint64) (bool, error) { return true, nil }
-	}
 	for _, page := range votes.PagesOver(want.Seconds) {
 		sealed, err := s.sealedTotalsOf(page, sums.Sealed)
 		if err != nil {
 			return err
 		}
-		if err := sums.AddSealed(sealed, &totals, wantedApart); err != nil {
-			return err
+		apart := sealed.inPieces
+		if want.Named {
+			apart = sealed.totals.Lanes()
 		}
+		sums.AddSealed(sealed.totals, totals, apart)
 	}
-	evidence.ForOneRelay = sums.ForOneRelay
+	evidence.ForOneRelay = evidence.ForOneRelay || sums.ForOneRelay
+	inPieces := lanesInPieces{shard: s, known: make(map[uint64]bool, sums.Len())}
 	for key := range sums.All() {
 		if key.Late {
 			inPieces.known[key.Lane] = true
@@ -50,11 +66,13 @@ func (s *Shard) readTotals(evidence *relayvote.Evidence, want relayvote.Want) er
 			return err
 		}
 	}
-	evidence.Tallies = append(evidence.Tallies, totals.Tallies()...)
 	return nil
 }
 
-// lanesInPieces remembers, for one question, which lanes are not all of a room that is still there.
+// inPieces reports whether the lane is not all of a room that is still there.
+func (o laneOwner) inPieces() bool { return o.erasedUntil != 0 || o.partOfRoom }
+
+// lanesInPieces remembers, for one question, which lanes are inPieces.
 type lanesInPieces struct {
 	shard *Shard
 	known map[uint64]bool
@@ -67,7 +85,7 @@ func (l lanesInPieces) has(lane uint64) (bool, error) {
 		if err != nil {
 			return false, err
 		}
-		isPiece = owner.erasedUntil != 0 || owner.partOfRoom
+		isPiece = owner.inPieces()
 		l.known[lane] = isPiece
 	}
 	return isPiece, nil

@@ -18,6 +18,8 @@ type Want struct {
 	Named bool
 	// About is, with AllRelays, the relay whose control is wanted.
 	About string
+	// Pooled says that all totals but that of About may come as their sum. Earlier releases have no place for it here, so it travels in the question.
+	Pooled bool `cbor:"-"`
 }
 
 // Evidence is what some of the data holds for a Want.

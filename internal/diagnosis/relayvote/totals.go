@@ -57,7 +57,9 @@ func (id RoomID) IsTotal() bool { return id == id.total() }
 // Totals adds up the rooms of some seconds.
 type Totals struct {
 	Seconds Seconds
-	byID    map[RoomID][]Counts
+	// Apart, if set, has the only groups that get totals of their own. All others go into the pool.
+	Apart *Groups
+	byID  map[RoomID][]Counts
 }
 
 // AddRoom adds all of one room's reports on one relay, in those of the tally's seconds that count.
@@ -68,7 +70,7 @@ func (ts *Totals) AddRoom(total RoomID, room Tally) {
 	}
 	sums := ts.sumsFrom(total, room.First)
 	for i := range room.Counts {
-		if c := &room.Counts[i]; c[Fine] != 0 && c[Hit]|c[Dark] == 0 { // Nearly every second is so.
+		if c := &room.Counts[i]; c.allFine() {
 			sums[i][spared] += shareUnits
 		} else {
 			sums[i].Add(shareOf(*c))
@@ -83,11 +85,20 @@ func (ts *Totals) RemoveRoom(total RoomID, room Tally) {
 		return
 	}
 	sums := ts.sumsFrom(total, room.First)
-	for i, counts := range room.Counts {
-		for kind, share := range shareOf(counts) {
-			sums[i][kind] -= share
+	for i := range room.Counts {
+		if c := &room.Counts[i]; c.allFine() {
+			sums[i][spared] -= shareUnits
+		} else {
+			sums[i].subtract(shareOf(*c))
 		}
 	}
+}
+
+// allFine is so of nearly every second.
+func (c *Counts) allFine() bool { return c[Fine] != 0 && c[Hit]|c[Dark] == 0 }
+
+func (c *Counts) subtract(part Counts) {
+	c[Fine], c[Hit], c[Dark] = c[Fine]-part[Fine], c[Hit]-part[Hit], c[Dark]-part[Dark]
 }
 
 // AddTotal adds the total of other rooms.
@@ -99,6 +110,9 @@ func (ts *Totals) AddTotal(total Tally) {
 
 // sumsFrom returns a total's counts from a second on.
 func (ts *Totals) sumsFrom(id RoomID, first int64) []Counts {
+	if ts.Apart != nil && !ts.Apart.Has(id) {
+		id = poolID
+	}
 	sums := ts.byID[id]
 	if sums == nil {
 		if ts.byID == nil {

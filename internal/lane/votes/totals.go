@@ -70,6 +70,9 @@ func (s *LaneSums) add(relay string, c Counted) {
 	relayvote.AddCounts(s.counts[place*length+int(t.First-s.seconds.First):], t.Counts)
 }
 
+// Len is the number of sums.
+func (s *LaneSums) Len() int { return len(s.keys) }
+
 // All yields the sums. Each covers exactly the wanted seconds, and has no Room.
 func (s *LaneSums) All() iter.Seq2[SumKey, relayvote.Tally] {
 	return func(yield func(SumKey, relayvote.Tally) bool) {
