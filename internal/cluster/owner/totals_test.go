@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"reflect"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -104,4 +106,37 @@ func TestTotalsThatLackAShardAreSharedWithTheirGapAndNeverSettle(t *testing.T) {
 		shards.down, q.Until = nil, shards.watermark
 		expect("one that can be final, once the shard is back,", nil, 1, 48)
 	})
+}
+
+// poolingShards note which relays each gathering kept out of its pool.
+type poolingShards struct {
+	busyShards
+	apart [][]string
+}
+
+func (s *poolingShards) Gather(_ context.Context, q *query.VotesQuestion) (*owner.Gathered, error) {
+	s.apart = append(s.apart, slices.Compact(slices.Sorted(slices.Values(q.Apart))))
+	return &owner.Gathered{Votes: query.Votes{Evidence: make([]relayvote.Evidence, 1)}, Slowest: []uint32{0}}, nil
+}
+
+func TestAPoolServesOnlyTheRelaysThatItKeepsApart(t *testing.T) {
+	shards, now := new(poolingShards), time.Unix(1700, 0)
+	keeper := owner.NewKeeper(shards, func() time.Time { return now })
+	keeper.Spawn = func(work func()) { work() }
+	ask := func(about string, pooled, incident bool) {
+		want := relayvote.Want{Relay: relayvote.AllRelays, About: about, Seconds: relayvote.Seconds{First: 1600, Next: 1616}}
+		if _, err := keeper.Answer(t.Context(), &query.VotesQuestion{Wants: []relayvote.Want{want}, Pooled: pooled, Incident: incident}, new(notice.Board)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, about := range []string{"a", "b", "a", "b"} {
+		ask(about, true, false)
+		ask(about, true, true)
+	}
+	ask("a", false, false)
+	now = now.Add(2 * time.Minute)
+	ask("c", true, false)
+	if want := [][]string{{"a"}, {"a", "b"}, nil, {"c"}}; !reflect.DeepEqual(shards.apart, want) {
+		t.Errorf("the gatherings kept %v apart, want %v", shards.apart, want)
+	}
 }

@@ -5,6 +5,8 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/cohort"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
+	"example.com/freezeframe/internal/lane/votes"
+	"example.com/freezeframe/internal/lib/ttlcache"
 	"example.com/freezeframe/report"
 )
 
@@ -25,14 +27,57 @@ func (s *Shard) Cohorts(q *cohort.Question) (*CohortsAnswer, error) {
 		started = s.votes.StartOf(q.About)
 	}
 	err := s.read(func() error {
-		sheets, err := s.readSheets(q.Needs())
+		sources, err := s.listSheets(q.Needs())
 		if err == nil {
-			a.Answer, err = q.Answer(sheets, markedLanes{s}, started)
+			a.Answer, err = q.AnswerFrom(sources, markedLanes{s}, started)
 		}
 		return err
 	})
 	a.Shards = s.Settings().Shards
 	return a, err
+}
+
+// listSheets returns those that have marks of some seconds. A sealed one never changes, so its digests are kept.
+func (s *Shard) listSheets(seconds relayvote.Seconds) ([]cohort.Source, error) {
+	sheets, sealed := s.votes.Sheets()
+	sources := cohort.SourcesOf(sheets, seconds)
+	blocks, err := listVoteBlocks(s.store.AllBlocks, votes.SheetLanes(seconds), seconds, sealed)
+	for i, key := range blockKeysOf(blocks) {
+		read := func() (sheet cohort.Sheet, _ error) {
+			err := s.readVoteBlocksOf(blocks[i:i+1], func(block []byte) (err error) {
+				sheet, err = cohort.ParseSheet(block)
+				return err
+			})
+			return sheet, err
+		}
+		sources = append(sources, cohort.Source{Read: read, Kept: sheetDigests{s.votes.digests, digestKey{block: key, asOf: s.votes.lanesChanged.Load()}}})
+	}
+	return sources, err
+}
+
+// digestBytes is some five minutes of a shard's digests at the peak.
+const digestBytes = 16 << 20
+
+type digestKey struct {
+	block blockKey
+	asOf  uint64 // a value of lanesChanged
+	kind  cohort.DigestKind
+}
+
+// sheetDigests is one sealed sheet's cohort.Digests.
+type sheetDigests struct {
+	all *ttlcache.Cache[digestKey, *cohort.Digest]
+	key digestKey
+}
+
+func (d sheetDigests) Get(kind cohort.DigestKind) (*cohort.Digest, bool) {
+	d.key.kind = kind
+	return d.all.Get(d.key)
+}
+
+func (d sheetDigests) Put(kind cohort.DigestKind, digest *cohort.Digest) {
+	d.key.kind = kind
+	d.all.Put(d.key, digest, digest.Bytes())
 }
 
 // markedLanes is a shard's cohort.Lanes.

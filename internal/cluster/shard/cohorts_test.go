@@ -73,3 +73,27 @@ func TestCohortsAreThoseOfDiagnoseWheneverACopySeals(t *testing.T) {
 		must(0, s.Close())
 	}
 }
+
+func TestKeptDigestsOfMarksForgetAnErasedRoom(t *testing.T) {
+	r := newRig(1, 8192, start, 20_000, 1<<32)
+	defer r.close()
+	s := r.shards[0]
+	for _, room := range []string{"kept", "erased"} {
+		tags := report.NewTags(map[string]string{"network": "AS1"})
+		at := r.register(room, report.Session{ID: "s", Participant: "u", Role: report.Viewer, JoinedAt: start, Tags: tags})
+		for seq := range int64(10) {
+			r.send(at, heard(seq, "r", 20))
+		}
+	}
+	s.WantSeal()
+	r.runTo(r.now + 500)
+	s.WaitForSeal()
+	troubled := func() int {
+		return must(s.Cohorts(&cohort.Question{Scope: cohort.Scope{Seconds: relayvote.Seconds{First: start / 1000, Next: start/1000 + 20}}})).Answer.Troubled[cohort.IDOf("network", "AS1")]
+	}
+	before := troubled()
+	r.erase("erased")
+	if after := troubled(); before != 2 || after != 1 {
+		t.Errorf("%d members were in trouble before the erasure, and %d after it", before, after)
+	}
+}

@@ -160,7 +160,7 @@ func (s *Shard) number(a *assignment, c *command.Assign, session *report.Session
 	}
 	a.add(session.ID, number)
 	if !home.partOfRoom.Swap(true) {
-		s.votes.totals.lanesChanged.Add(1)
+		s.votes.lanesChanged.Add(1)
 	}
 	return number
 }

@@ -3,7 +3,6 @@ package shard
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/lane/votes"
@@ -19,8 +18,6 @@ type sealedTotals struct {
 	// adding lets the questions that lack a page wait for the first of them.
 	adding sync.Mutex
 	pages  *ttlcache.Cache[int64, *sealedPage]
-	// lanesChanged must rise after a lane has been erased, or its room has got a second.
-	lanesChanged atomic.Uint64
 }
 
 // sealedPage is good for as long as exactly these blocks hold its seconds, since a block never changes.
@@ -42,7 +39,7 @@ func (s *Shard) sealedTotalsOf(page relayvote.Seconds, sealed uint64) (*sealedPa
 	kept := &s.votes.totals
 	kept.adding.Lock()
 	defer kept.adding.Unlock()
-	p := &sealedPage{blocks: keys, asOf: kept.lanesChanged.Load()}
+	p := &sealedPage{blocks: keys, asOf: s.votes.lanesChanged.Load()}
 	if known, found := kept.pages.Get(page.First); found && slices.Equal(known.blocks, keys) {
 		if known.asOf == p.asOf {
 			return known, nil

@@ -157,6 +157,57 @@ func TestKeptTotalsAreThoseOfDiagnoseAsReportsComeAndAreSealed(t *testing.T) {
 		if got, want := relayvote.AddUp(got, wants[0].Seconds), relayvote.AddUp(want, wants[0].Seconds); !reflect.DeepEqual(got, want) {
 			t.Fatalf("at step %d, the totals of %v are %v, and those of diagnose %v", step, wants[0].Seconds, got, want)
 		}
+		wants[0].About = fmt.Sprint("r", step%3)
+		got = must(v.shard.Votes(&shard.VotesQuestion{Wants: wants, Pooled: true, FoundingShards: 1})).Evidence[0].Tallies
+		if len(got) > 2 || !reflect.DeepEqual(ownAndRest(got, wants[0]), ownAndRest(want, wants[0])) {
+			t.Fatalf("at step %d, the pooled totals of %v are %v, and all those of diagnose %v", step, wants[0], got, want)
+		}
+	}
+}
+
+// ownAndRest returns all that a chronic relay's control reads.
+func ownAndRest(tallies []relayvote.Tally, want relayvote.Want) []relayvote.Tally {
+	totals := relayvote.AddUp(tallies, want.Seconds)
+	for i := range totals {
+		if totals[i].Room != relayvote.TotalID(want.About) {
+			totals[i].Room = relayvote.RoomID{0xff}
+		}
+	}
+	return relayvote.Sum(totals, want.Seconds)
+}
+
+// A room that was whole when its sealed totals were kept must not count twice once it has a second lane, nor at all once it is erased.
+func TestKeptTotalsFollowARoomThatGrowsAndIsErased(t *testing.T) {
+	r := newRig(1, 4, start, 20_000, 1<<32)
+	defer r.close()
+	s := r.shards[0]
+	want := relayvote.Want{Relay: relayvote.AllRelays, Seconds: votedSeconds}
+	weight := func() (sum int) {
+		got := must(s.Votes(&shard.VotesQuestion{Wants: []relayvote.Want{want}, FoundingShards: 1})).Evidence[0].Tallies
+		for _, total := range relayvote.AddUp(relayvote.WithoutErased(got), want.Seconds) {
+			sum += total.Total()
+		}
+		return sum
+	}
+	attend := func(room string, people ...int) {
+		for _, person := range people {
+			at := r.register(room, report.Session{ID: fmt.Sprint("s", person), Participant: fmt.Sprint("u-", person), Role: report.Viewer, JoinedAt: start})
+			r.send(at, heard(0, "r", 0))
+		}
+	}
+	attend("growing", 1, 2, 3, 4)
+	attend("erased", 1)
+	s.WantSeal()
+	r.runTo(r.now + 500)
+	s.WaitForSeal()
+	ofTwo := weight()
+	attend("growing", 5)
+	if got := weight(); got != ofTwo || got == 0 {
+		t.Errorf("with a second lane the rooms weigh %d, and weighed %d", got, ofTwo)
+	}
+	r.erase("erased")
+	if got := weight(); got != ofTwo/2 {
+		t.Errorf("one room weighs %d, and two weighed %d", got, ofTwo)
 	}
 }
 
@@ -178,8 +229,12 @@ func BenchmarkTotals(b *testing.B) {
 				}
 			}
 			want := relayvote.Want{Relay: relayvote.AllRelays, About: "r0", Seconds: relayvote.Seconds{First: start / 1000, Next: start/1000 + seconds}}
-			for b.Loop() {
-				must(v.shard.Votes(&shard.VotesQuestion{Wants: []relayvote.Want{want}, FoundingShards: 1}))
+			for name, pooled := range map[string]bool{"all": false, "pooled": true} {
+				b.Run(name, func(b *testing.B) {
+					for b.Loop() {
+						must(v.shard.Votes(&shard.VotesQuestion{Wants: []relayvote.Want{want}, Pooled: pooled, FoundingShards: 1}))
+					}
+				})
 			}
 		})
 	}

@@ -8,7 +8,7 @@ import (
 
 // readTroubled names the rooms in which members of a cohort had trouble. Each gets a tally of one report, which says whether it was late.
 func (s *Shard) readTroubled(evidence *relayvote.Evidence, want relayvote.Want, id cohort.ID) error {
-	sheets, err := s.readSheets(want.Seconds)
+	sheets, err := s.listSheets(want.Seconds)
 	if err != nil {
 		return err
 	}
@@ -21,14 +21,4 @@ func (s *Shard) readTroubled(evidence *relayvote.Evidence, want relayvote.Want, 
 		counted = append(counted, votes.Counted{Lane: lane, Tally: relayvote.Tally{First: want.Seconds.Next - 1, Counts: []relayvote.Counts{{relayvote.Hit: 1}}, Late: late}})
 	}
 	return s.nameRooms(evidence, want, counted)
-}
-
-func (s *Shard) readSheets(seconds relayvote.Seconds) ([]cohort.Sheet, error) {
-	sheets, sealed := s.votes.Sheets()
-	err := s.eachVoteBlock(s.store.AllBlocks, votes.SheetLanes(seconds), seconds, sealed, func(block []byte) error {
-		sheet, err := cohort.ParseSheet(block)
-		sheets = append(sheets, sheet)
-		return err
-	})
-	return sheets, err
 }

@@ -33,64 +33,85 @@ type reading struct {
 	// lateFrom is the least Behind of a mark that is late for the question.
 	lateFrom int64
 	owners   map[uint64]*Owner
-	sheets   []openSheet
+	sources  []Source
+	// sheets has, for each source, the sheet if it has been read.
+	sheets []*openSheet
+	// followed has the answer's courses.
+	followed map[ID]*Course
 }
 
 type openSheet struct {
-	*Sheet
+	Sheet
 	index
 	owners []*Owner // by place
 	// left marks the places and the profiles that the question leaves out.
 	leftPlaces, leftProfiles []bool
+	// plain says that no mark is late or erased.
+	plain bool
 }
 
 // Answer answers the question from some sheets. Started is when the watermark of the relay that it is About was started, or 0.
 func (q *Question) Answer(sheets []Sheet, lanes Lanes, started int64) (*Answer, error) {
-	r := &reading{Question: q, Answer: NewAnswer(q), lanes: lanes, lateFrom: cmp.Or(started, Late), owners: map[uint64]*Owner{}}
+	return q.AnswerFrom(SourcesOf(sheets, q.Needs()), lanes, started)
+}
+
+// AnswerFrom is Answer for sheets that may have been read before.
+func (q *Question) AnswerFrom(sources []Source, lanes Lanes, started int64) (*Answer, error) {
+	r := &reading{
+		Question: q, Answer: NewAnswer(q), lanes: lanes, lateFrom: cmp.Or(started, Late), owners: map[uint64]*Owner{},
+		sources: sources, sheets: make([]*openSheet, len(sources)),
+	}
 	read := r.countTroubled
 	if len(q.Courses) > 0 {
 		read = r.followCourses
 	} else if len(q.Trials) > 0 {
 		read = r.callWitnesses
 	}
-	for i := range sheets {
-		if sheets[i].Seconds().Intersect(q.Needs()).Len() == 0 {
-			continue
-		}
-		if err := r.open(&sheets[i]); err != nil {
-			return nil, err
-		}
-	}
 	return r.Answer, read()
 }
 
-func (r *reading) open(sheet *Sheet) error {
+// open returns the nth sheet.
+func (r *reading) open(nth int) (*openSheet, error) {
+	if r.sheets[nth] != nil {
+		return r.sheets[nth], nil
+	}
+	sheet, err := r.sources[nth].Read()
+	if err != nil {
+		return nil, err
+	}
 	x, err := sheet.index()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	s := openSheet{Sheet: sheet, index: x, owners: make([]*Owner, len(x.places)), leftPlaces: make([]bool, len(x.places)), leftProfiles: make([]bool, len(x.profiles))}
+	s := &openSheet{Sheet: sheet, index: x, owners: make([]*Owner, len(x.places)), leftPlaces: make([]bool, len(x.places)), leftProfiles: make([]bool, x.profileCount()), plain: true}
 	for i, p := range x.places {
 		if s.owners[i] = r.owners[p.lane]; s.owners[i] == nil {
 			owner, err := r.lanes.Owner(p.lane)
 			if err != nil {
-				return err
+				return nil, err
 			}
 			s.owners[i], r.owners[p.lane] = &owner, &owner
 		}
 		s.leftPlaces[i] = r.Relayed && p.relay == ""
+		s.plain = s.plain && x.behind[i] == 0 && s.owners[i].ErasedUntil <= s.First
 	}
-	for i, ids := range x.profiles {
-		s.leftProfiles[i] = slices.ContainsFunc(r.Without, func(id ID) bool { return slices.Contains(ids, id) })
+	for _, id := range r.Without {
+		for profile := range s.leftProfiles {
+			s.leftProfiles[profile] = s.leftProfiles[profile] || x.has(uint64(profile), id)
+		}
 	}
-	r.sheets = append(r.sheets, s)
-	return nil
+	r.sheets[nth] = s
+	return s, nil
 }
 
 // each visits those of a sheet's marks in some seconds that the question reads: the ones in trouble, or else those of the roll.
 func (r *reading) each(s *openSheet, inTrouble bool, seconds relayvote.Seconds, visit func(entry)) error {
 	return s.each(&s.index, inTrouble, func(e entry) {
 		if !within(seconds, e.second) || r.Senders != (e.flags&Sending != 0) || s.leftPlaces[e.place] || s.leftProfiles[e.profile] {
+			return
+		}
+		if s.plain {
+			visit(e)
 			return
 		}
 		late, erased := s.behind[e.place] >= r.lateFrom, e.second < s.owners[e.place].ErasedUntil
@@ -124,35 +145,6 @@ type ordeal struct {
 
 func (o *ordeal) troubled() uint64 { return o.flags[LostAudio>>1] | o.flags[LostVideo>>1] }
 
-// ordeals returns those of the sessions that were in trouble.
-func (r *reading) ordeals() (all []ordeal, _ error) {
-	// A session is looked up for each mark, so its key is a number: that of its place among all the sheets, and its slot.
-	places, sessions := map[place]uint32{}, map[uint64]uint32{}
-	for i := range r.sheets {
-		s := &r.sheets[i]
-		keys := make([]uint64, len(s.index.places))
-		err := r.each(s, true, r.Seconds, func(e entry) {
-			if keys[e.place] == 0 {
-				number, _ := numberOf(places, s.index.places[e.place])
-				keys[e.place] = (number + 1) << 32
-			}
-			at, added := numberOf(sessions, keys[e.place]|uint64(e.slot))
-			if added {
-				all = append(all, ordeal{session: session{s.index.places[e.place], e.slot}, cohorts: s.index.profiles[e.profile]})
-			}
-			o := &all[at]
-			for bit := range o.flags {
-				o.flags[bit] |= uint64(e.flags>>bit&1) << (e.second - r.Seconds.First)
-			}
-			r.Marks++
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	return all, nil
-}
-
 func (r *reading) countTroubled() error {
 	ordeals, err := r.ordeals()
 	for _, o := range ordeals {
@@ -167,43 +159,28 @@ func (r *reading) countTroubled() error {
 }
 
 func (r *reading) followCourses() error {
-	reads, courses := r.Reads(), make(map[ID]*Course, len(r.Question.Courses))
+	reads := r.Reads()
+	r.followed = make(map[ID]*Course, len(r.Question.Courses))
 	for i, id := range r.Question.Courses {
 		r.Answer.Courses[i] = Course{Roll: make([]int32, reads.Len()), Troubled: make([]int32, reads.Len())}
-		courses[id] = &r.Answer.Courses[i]
+		r.followed[id] = &r.Answer.Courses[i]
 	}
-	for i := range r.sheets {
-		s := &r.sheets[i]
-		var flat []*Course
-		byProfile := make([][]*Course, len(s.index.profiles))
-		for profile, ids := range s.index.profiles {
-			start := len(flat)
-			for _, id := range ids {
-				if c := courses[id]; c != nil {
-					flat = append(flat, c)
-				}
-			}
-			byProfile[profile] = flat[start:]
+	for nth := range r.sources {
+		d, err := r.digest(nth, true, reads)
+		if err != nil {
+			return err
 		}
-		for _, inTrouble := range [...]bool{true, false} {
-			err := r.each(s, inTrouble, reads, func(e entry) {
-				for _, c := range byProfile[e.profile] {
-					if inTrouble {
-						c.Troubled[e.second-reads.First]++
-					} else {
-						c.Roll[e.second-reads.First]++
-					}
-				}
-			})
-			if err != nil {
-				return err
-			}
-		}
+		d.addCourses(r.followed, reads)
 	}
 	return nil
 }
 
 func (r *reading) callWitnesses() error {
+	for nth := range r.sources {
+		if _, err := r.open(nth); err != nil {
+			return err
+		}
+	}
 	ordeals, err := r.ordeals()
 	for i := 0; i < len(r.Trials) && err == nil; i++ {
 		err = r.turnOut(r.Trials[i], ordeals, &r.Turnouts[i])
@@ -227,8 +204,8 @@ func (r *reading) turnOut(trial Trial, ordeals []ordeal, t *Turnout) error {
 			member = who // the newest lane is the likeliest to be in memory
 		}
 	}
-	for i := range r.sheets {
-		if err := r.callRoll(&r.sheets[i], trial, cells, t); err != nil {
+	for _, s := range r.sheets {
+		if err := r.callRoll(s, trial, cells, t); err != nil {
 			return err
 		}
 	}
@@ -294,7 +271,7 @@ func (r *reading) callRoll(s *openSheet, trial Trial, cells map[place]*Split, t 
 	present := make([]Split, len(s.index.places))
 	err := r.each(s, false, roll, func(e entry) {
 		present[e.place].People++
-		if slices.Contains(s.index.profiles[e.profile], trial.Cohort) {
+		if s.has(e.profile, trial.Cohort) {
 			present[e.place].Members++
 		}
 	})

@@ -212,9 +212,29 @@ type place struct {
 
 // index is what the numbers in a sheet's marks stand for.
 type index struct {
-	places   []place
-	behind   []int64 // by place
-	profiles [][]ID
+	places  []place
+	behind  []int64 // by place
+	cohorts []ID
+	// numbers has each profile's places in cohorts, and starts has where each profile's begin, and where the last one's end.
+	numbers, starts []uint32
+}
+
+func (x *index) profileCount() int { return len(x.starts) - 1 }
+
+func (x *index) numbersOf(profile uint64) []uint32 {
+	return x.numbers[x.starts[profile]:x.starts[profile+1]]
+}
+
+func (x *index) cohortsOf(profile uint64) []ID {
+	ids := make([]ID, len(x.numbersOf(profile)))
+	for i, number := range x.numbersOf(profile) {
+		ids[i] = x.cohorts[number]
+	}
+	return ids
+}
+
+func (x *index) has(profile uint64, id ID) bool {
+	return slices.ContainsFunc(x.numbersOf(profile), func(number uint32) bool { return x.cohorts[number] == id })
 }
 
 func (s *Sheet) index() (x index, _ error) {
@@ -223,6 +243,8 @@ func (s *Sheet) index() (x index, _ error) {
 	for names.More() {
 		relays = append(relays, string(names.Bytes()))
 	}
+	const leastPlaceBytes = 3
+	x.places, x.behind = make([]place, 0, len(s.places)/leastPlaceBytes), make([]int64, 0, len(s.places)/leastPlaceBytes)
 	for places.More() {
 		lane, relay, behind := places.Uint(), places.Uint(), places.UpTo(Late)
 		if relay >= uint64(len(relays)) {
@@ -230,15 +252,18 @@ func (s *Sheet) index() (x index, _ error) {
 		}
 		x.places, x.behind = append(x.places, place{lane, relays[relay]}), append(x.behind, behind)
 	}
-	ids := make([]ID, 0, len(s.profiles))
+	for rest := s.cohorts; len(rest) >= 8; rest = rest[8:] {
+		x.cohorts = append(x.cohorts, ID(binary.LittleEndian.Uint64(rest)))
+	}
+	x.numbers, x.starts = make([]uint32, 0, len(s.profiles)), []uint32{0}
 	for profiles.More() {
 		switch number := profiles.Uint(); {
 		case number == 0:
-			x.profiles, ids = append(x.profiles, ids), ids[len(ids):]
-		case number > uint64(len(s.cohorts)/8):
+			x.starts = append(x.starts, uint32(len(x.numbers)))
+		case number > uint64(len(x.cohorts)):
 			return x, errSheet
 		default:
-			ids = append(ids, ID(binary.LittleEndian.Uint64(s.cohorts[8*(number-1):])))
+			x.numbers = append(x.numbers, uint32(number-1))
 		}
 	}
 	if errors.Join(names.Err(), places.Err(), profiles.Err()) != nil {
@@ -273,7 +298,7 @@ func (s *Sheet) each(x *index, inTrouble bool, visit func(entry)) error {
 			slot, at = varint.At(marks, at)
 			e.slot = uint32(slot)
 		}
-		if at > len(marks) || e.place >= uint64(len(x.places)) || e.profile >= uint64(len(x.profiles)) {
+		if at > len(marks) || e.place >= uint64(len(x.places)) || e.profile >= uint64(x.profileCount()) {
 			return errSheet
 		}
 		visit(e)

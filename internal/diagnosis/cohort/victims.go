@@ -1,7 +1,6 @@
 package cohort
 
 import (
-	"slices"
 	"strconv"
 	"strings"
 
@@ -28,18 +27,19 @@ func OfRelay(relay string) (_ ID, madeUp bool) {
 }
 
 // TroubledLanes returns the lanes in which a member had trouble in some seconds, and whether any of that was reported late.
-func (id ID) TroubledLanes(sheets []Sheet, seconds relayvote.Seconds) (map[uint64]bool, error) {
+func (id ID) TroubledLanes(sheets []Source, seconds relayvote.Seconds) (map[uint64]bool, error) {
 	lanes := map[uint64]bool{}
-	for i := range sheets {
-		if sheets[i].Seconds().Intersect(seconds).Len() == 0 {
-			continue
-		}
-		x, err := sheets[i].index()
+	for _, source := range sheets {
+		sheet, err := source.Read()
 		if err != nil {
 			return nil, err
 		}
-		err = sheets[i].each(&x, true, func(e entry) {
-			if seconds.First <= e.second && e.second < seconds.Next && slices.Contains(x.profiles[e.profile], id) {
+		x, err := sheet.index()
+		if err != nil {
+			return nil, err
+		}
+		err = sheet.each(&x, true, func(e entry) {
+			if seconds.First <= e.second && e.second < seconds.Next && x.has(e.profile, id) {
 				lane := x.places[e.place].lane
 				lanes[lane] = lanes[lane] || x.behind[e.place] == Late
 			}

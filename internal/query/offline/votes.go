@@ -79,7 +79,7 @@ func (rs *Rooms) votelessRooms(want relayvote.Want) map[relayvote.RoomID]string 
 // nameTroubled names the rooms in which members of a cohort had trouble.
 func (rs *Rooms) nameTroubled(evidence *relayvote.Evidence, want relayvote.Want, id cohort.ID) error {
 	marks := rs.marks()
-	lanes, err := id.TroubledLanes(marks.sheets, want.Seconds)
+	lanes, err := id.TroubledLanes(cohort.SourcesOf(marks.sheets, want.Seconds), want.Seconds)
 	evidence.Names = map[relayvote.RoomID]string{}
 	for lane := range lanes {
 		room := marks.rooms[lane-1].id
