@@ -85,7 +85,7 @@ The side of a verdict that is too early to tell stays `none`, because it is in t
 
 ## What `other` costs a plain ticket
 
-An independent test read the 1,500 labelled tickets of one recording. Of 820 with a listed word for a freeze, 43 were `other` too, most often for "and I missed the end" or "and I had to reload". In the other direction, 10 of 17 new tickets with an unmeasured complaint, most of them beside a freeze, got an all-clear, as in "it froze, crackling audio".
+An independent test read the 1,500 labelled tickets of one recording. Of over 800 with a listed word for a freeze, 43 were `other` too, most often for "and I missed the end" or "and I had to reload". In the other direction, 9 of 17 new tickets with an unmeasured complaint, most of them beside a freeze, got an all-clear, as in "frozen video, static noise".
 
 The list now has what follows from a trouble, more words for a freeze, and noises and captions under `other`. That left 28 and 1, on the same tickets that the phrases were chosen by, so new ones will fare worse.
 Another 355 are `other` alone. Most are freezes in words that no list will have, but nothing in their form tells them from "the colours were inverted", so they stay.
