@@ -149,6 +149,7 @@ Their figures cannot be measured again on the very same code.
 - [replication-cost](replication-cost.md): What replication costs, and where the log is kept. *Partly superseded by [log-beat](log-beat.md).*
 - [log-beat](log-beat.md): Nodes and gateways write a busy log on one beat. *Partly superseded by [hubs](hubs.md).*
 - [elections](elections.md): A leader is elected in under half a second.
+- [slow-machines](slow-machines.md): A node that gets far less CPU than the others hands them its work.
 - [forgetful-disks](forgetful-disks.md): How a copy starts on a disk that may have forgotten its writes.
 - [anchors](anchors.md): How a copy restarts while a peer is dead.
 - [power-cut-with-a-node-away](power-cut-with-a-node-away.md): Why a power cut needs a vouch if one node stays away.
