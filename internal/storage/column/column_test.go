@@ -133,6 +133,20 @@ func TestACrowdsPagesAreShort(t *testing.T) {
 	}
 }
 
+func TestAnyOfANoisyCrowdIsFoundInItsShortPages(t *testing.T) {
+	b := columntest.Storm(t, 1000)[0]
+	block := encode(t, b.Series)
+	for _, s := range b.Series {
+		check(t, block, b.Series, []uint32{s.Slot, s.Slot + 2, s.Slot + 150})
+	}
+	one, two := &countingSource{Bytes: block}, &countingSource{Bytes: block}
+	check(t, one, b.Series, []uint32{0})
+	check(t, two, b.Series, []uint32{0, 700, 800, 900})
+	if perPage := (two.read - one.read) / 3; perPage > 1200 {
+		t.Errorf("a session's page and its layouts take %d bytes", perPage)
+	}
+}
+
 // The stored block pins the format: the priors, the predictions and the order of columns.
 func TestVersion1StaysReadable(t *testing.T) {
 	const path = "testdata/version1.block"

@@ -3,6 +3,7 @@ package column
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 	"sync"
 
@@ -173,21 +174,23 @@ func (d *decoder) findPieces(index *varint.Reader, pages int, slots []uint32, at
 			d.piecePages = append(d.piecePages, before)
 		}
 	}
-	for i := range pages {
-		var step, length uint64
-		// A crowd's block has thousands of entries, nearly all with a step of one byte and a length of two.
-		if rest := entries[min(read, len(entries)):]; len(rest) >= 3 && rest[0]|rest[2] < 0x80 && rest[1] >= 0x80 {
-			step, length, read = uint64(rest[0]), uint64(rest[1]&0x7f)|uint64(rest[2])<<7, read+3
-		} else {
-			step, read = varint.At(entries, read)
-			length, read = varint.At(entries, read)
+	for i := 0; i < pages; i++ {
+		if slots != nil && read < len(entries) {
+			passed, slot, bytes := passOver(entries[read:], pages-1-i, before.firstSlot, slots)
+			i, read, before.firstSlot, at = i+passed, read+usualEntryBytes*passed, slot, at+bytes
+			if passed > 0 {
+				before.from, before.to = at-usualLength(entries[read-usualEntryBytes:]), at
+			}
 		}
-		if step>>1 > uint64(^before.firstSlot) || length > uint64(size-at) {
+		var step, length uint64
+		step, read = varint.At(entries, read)
+		length, read = varint.At(entries, read)
+		if step>>1 > uint64(^before.firstSlot) || at > size || length > uint64(size-at) {
 			index.Fail()
 			return at
 		}
 		first, goesOn := before.firstSlot+uint32(step>>1), step&1 != 0
-		if mayBeWanted := slots == nil || len(slots) > 0 && slots[0] <= first; i > 0 && mayBeWanted {
+		if i > 0 {
 			takeBefore(first - uint32(one(!goesOn)))
 		}
 		before.from, before.to, before.firstSlot = at, at+int(length), first
@@ -198,6 +201,28 @@ func (d *decoder) findPieces(index *varint.Reader, pages int, slots []uint32, at
 	}
 	index.Take(read)
 	return at
+}
+
+// usualEntryBytes is what nearly all of the thousands of entries in a crowd's index take: a step of one byte, and a length of two.
+const usualEntryBytes = 3
+
+func usualLength(entry []byte) int { return int(entry[1]&0x7f) | int(entry[2])<<7 }
+
+// passOver counts up to so many usual entries whose pages begin before all of the slots, given where the page before them does.
+// It also returns where the last of them begins, and their pages' length.
+func passOver(entries []byte, most int, slot uint32, slots []uint32) (passed int, last uint32, bytes int) {
+	at, until := uint64(slot), uint64(math.MaxUint32)
+	if len(slots) > 0 {
+		until = uint64(slots[0])
+	}
+	for ; passed < most && len(entries) >= usualEntryBytes; entries = entries[usualEntryBytes:] {
+		next := at + uint64(entries[0]>>1)
+		if entries[0]|^entries[1]|entries[2] >= 0x80 || next >= until {
+			break
+		}
+		passed, at, bytes = passed+1, next, bytes+usualLength(entries)
+	}
+	return passed, uint32(at), bytes
 }
 
 func (d *decoder) shape(id int64) *shape {
