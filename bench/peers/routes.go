@@ -92,7 +92,22 @@ func timeRoutes(dir string, t *table) error {
 			}
 		}
 	}
-	return nil
+	return timeGallerysRoutes(filepath.Join(dir, "gallery"), t)
+}
+
+func timeGallerysRoutes(dir string, t *table) error {
+	f, room, err := newGallery()
+	if err != nil {
+		return err
+	}
+	r, err := fill(dir, f, ticketSeconds, 1, 1, *laneSize, nil)
+	if err != nil {
+		return err
+	}
+	defer r.close()
+	costs, err := (&keynote{r, room}).routes("gallery", room.Stage[2].Participant)
+	t.note("Gallery of %d, first/again in ms of CPU: %s.", gallerySize, strings.Join(costs, ", "))
+	return err
 }
 
 func (k *keynote) routes(shape, viewer string) (costs []string, _ error) {
@@ -117,6 +132,7 @@ func (k *keynote) routes(shape, viewer string) (costs []string, _ error) {
 		{"a speaker's with all witnesses", ticket(k.room.Stage[1].Participant, query.Options{AllWitnesses: true})},
 		{"timeline", func() (any, error) { return k.service().Timeline(ctx, id, query.View{Span: span}) }},
 		{"episodes", func() (any, error) { return k.service().Episodes(ctx, id, span) }},
+		{"summary", func() (any, error) { return k.service().Summary(ctx, id, span) }},
 		{"moment", func() (any, error) { return k.service().Moment(ctx, id, span.To-60_000) }},
 		{"person", func() (any, error) { return k.service().Person(ctx, id, query.View{Span: span, Participant: viewer}) }},
 		{"witnesses.csv", func() (any, error) {

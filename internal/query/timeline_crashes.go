@@ -46,7 +46,7 @@ func (v *visit) rejoined(s *sight) (map[window.Stream][]clock.Span, error) {
 	if err != nil {
 		return nil, err
 	}
-	offOf, off := episode.Off(answer.Accounts), map[window.Stream][]clock.Span{}
+	offOf, off := episode.SourcesOf(answer.Accounts).Off, map[window.Stream][]clock.Span{}
 	for i := range s.series {
 		if err := outOfTime(v.ctx); err != nil {
 			return nil, err

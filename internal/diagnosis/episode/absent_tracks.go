@@ -282,13 +282,6 @@ func gaveUpOnRelay(r *account.Placed) bool {
 		slices.ContainsFunc(r.Sent, func(t report.Sent) bool { return count(t.Packets) > pausePackets })
 }
 
-// reconnectedAs reports whether a session closed its connection as a span began, and was without one for a good part of it.
-func reconnectedAs(a *account.Account, span clock.Span) bool {
-	return slices.ContainsFunc(reconnectionsIn(a, anyTrack), func(gap clock.Span) bool {
-		return gap.From < span.From+twoReportsMs && gap.Overlaps(span) && 3*gap.Length()+keyFrameMs >= span.Length()
-	})
-}
-
 // prolongWhileStranded lets an audience's outage go on after its viewers' tracks were removed,
 // until the sender is answered by their relay, switches the stream off, or is in some viewer's reports again.
 func (q *Search) prolongWhileStranded(s *Episode, grid *window.Grid, all []window.Series) {

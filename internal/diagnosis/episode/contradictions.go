@@ -43,13 +43,19 @@ func dropFalseGaps(a *account.Account) {
 		}
 		return whole
 	}
+	playedThroughLoss := func(r *account.Placed) bool {
+		for i := range r.Received {
+			if t := &r.Received[i]; t.Kind == report.Video && t.FreezeMs == report.N(0) && t.FramesDecoded.Known() && t.Lost.Int() > 0 {
+				if s := symptom.Of(t, r.Interval().Length()); s.LossPercent() >= SeverePercent && !s.Slideshow() {
+					return true
+				}
+			}
+		}
+		return false
+	}
 	harmless := 0
 	for i := range a.Reports {
-		r := &a.Reports[i]
-		if slices.ContainsFunc(r.Received, func(t report.Received) bool {
-			s := symptom.Of(&t, r.Interval().Length())
-			return t.Kind == report.Video && s.LossPercent() >= SeverePercent && s.Frozen == report.N(0) && s.Decoded.Known() && !s.Slideshow()
-		}) && speechWhole(r) {
+		if r := &a.Reports[i]; playedThroughLoss(r) && speechWhole(r) {
 			harmless++
 		}
 	}

@@ -40,15 +40,6 @@ func hangIn(a *account.Account, i int) clock.Span {
 	return hang
 }
 
-func hungDuring(a *account.Account, span clock.Span) bool {
-	for i := range a.Reports {
-		if hang := hangIn(a, i); !hang.Empty() && hang.Overlaps(span) {
-			return true
-		}
-	}
-	return false
-}
-
 // lostOnlyInLongReports reports whether each of the reports that book a loss of what was sent has room for another fault beside the span.
 func lostOnlyInLongReports(reports []*account.Placed, span clock.Span) bool {
 	return !slices.ContainsFunc(reports, func(r *account.Placed) bool {

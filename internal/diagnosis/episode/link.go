@@ -254,8 +254,14 @@ func strainedNear(a *account.Account, i int, leastRTT int64) bool {
 
 // strainedDuring is strained for a span, and for as long before it as the bandwidth limited the sender.
 // A sender that has cut its rate to fit has no queue any more.
-func strainedDuring(a *account.Account, span clock.Span) bool {
-	first := max(0, slices.IndexFunc(a.Reports, func(r account.Placed) bool { return r.At.End > span.From }))
+func strainedDuring(a *account.Account, span clock.Span, leastRTT int64) bool {
+	first := 0
+	for i := range a.Reports {
+		if a.Reports[i].At.End > span.From {
+			first = i
+			break
+		}
+	}
 	end := first
 	for end < len(a.Reports) && a.Reports[end].Interval().From < span.To+promptFeedbackMs {
 		end++
@@ -263,5 +269,5 @@ func strainedDuring(a *account.Account, span clock.Span) bool {
 	for first > 0 && slices.ContainsFunc(a.Reports[first-1].Sent, func(t report.Sent) bool { return t.Limited == report.LimitBandwidth }) {
 		first--
 	}
-	return strained(a.Reports[max(0, first-nearReports):end], leastRTT(a))
+	return strained(a.Reports[max(0, first-nearReports):end], leastRTT)
 }

@@ -20,6 +20,7 @@ type Sender struct {
 	reported spans
 	// stats remembers its answers, as each episode in a gallery asks every sender about much the same time.
 	stats  map[statsQuestion]SenderStats
+	breaks map[*account.Account]*breaks
 	tracks trackCache
 	// claimed is the sessions whose mutes are not believed, with those mutes. It is nil if there are none.
 	claimed *Sender
@@ -130,19 +131,23 @@ func firstLive(r *account.Placed, test func(*report.Sent) bool) (found *report.S
 	return found
 }
 
-// Off returns when, by its sender's accounts, a stream was switched off or had nothing to send.
-func Off(sender []account.Account) func(window.Stream) []clock.Span {
-	senders := sendersOf(cleaned(slices.Clone(sender)))
-	return func(stream window.Stream) []clock.Span {
-		off, sparse := senders[stream.From].idle(stream)
-		return unite(append(off, sparse...))
-	}
+// Sources says how streams fared at their senders, by those senders' own accounts.
+type Sources struct{ senders map[string]*Sender }
+
+// SourcesOf reads some senders' accounts.
+func SourcesOf(senders []account.Account) Sources {
+	return Sources{sendersOf(cleaned(slices.Clone(senders)))}
 }
 
-// Failing returns when, by its sender's accounts, a stream was on and in trouble, so that no margin of a switch excuses its loss.
-func Failing(sender []account.Account) func(window.Stream) []clock.Span {
-	senders := sendersOf(cleaned(slices.Clone(sender)))
-	return func(stream window.Stream) []clock.Span { return senders[stream.From].failing(stream) }
+// Off returns when a stream was switched off or had nothing to send.
+func (all Sources) Off(stream window.Stream) []clock.Span {
+	off, sparse := all.senders[stream.From].idle(stream)
+	return unite(append(off, sparse...))
+}
+
+// Failing returns when a stream was on and in trouble, so that no margin of a switch excuses its loss.
+func (all Sources) Failing(stream window.Stream) []clock.Span {
+	return all.senders[stream.From].failing(stream)
 }
 
 // idle returns when the stream was off, and when it sent only now and then.

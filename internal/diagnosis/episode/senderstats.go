@@ -112,7 +112,7 @@ type statsQuestion struct {
 func (s *Sender) readStats(span clock.Span, blur int64, outage, cut, older bool) SenderStats {
 	span = span.Widen(blur, blur)
 	a := s.SessionAt(span)
-	p := phasesOf(a, span, older)
+	p, breaks := phasesOf(a, span, older), s.breaksOf(a)
 	t := SenderStats{Link: p.link(a, span), Session: &a.Session, Reported: s.ReportedOn(span)}
 	t.SentUnknown = !sends(a) && unbroken(p.until, span.To)
 	t.Vague = len(p.during) > 0 && !slices.ContainsFunc(p.during, func(r *account.Placed) bool { return r.At.Err < 3*VagueErrMs })
@@ -125,9 +125,9 @@ func (s *Sender) readStats(span clock.Span, blur int64, outage, cut, older bool)
 	}
 	t.Complete = s.ReportedOn(clock.Span{From: span.From, To: min(span.To, shown)}) && unbroken(p.until, shown)
 	t.Reported = t.Reported || t.Complete
-	t.Complete = t.Complete && (!outage || !cut) && deafEndings(a, 1).Overlap(span) == 0
-	t.Slept, t.Hung = sleptThrough(a, span), hungDuring(a, span)
-	t.Reconnected = reconnectedAs(a, span.Widen(-blur, -blur))
+	t.Complete = t.Complete && (!outage || !cut) && breaks.deaf.Overlap(span) == 0
+	t.Slept, t.Hung = breaks.sleptThrough(span), breaks.hungDuring(span)
+	t.Reconnected = breaks.reconnectedAs(span.Widen(-blur, -blur))
 	t.LossUndated = t.Hung && lostOnlyInLongReports(p.until, span)
 	for _, later := range s.accounts {
 		if later != a && len(later.Reports) > 0 && span.Widen(0, trailMs).Contains(later.Reports[0].Interval().From) {
@@ -143,10 +143,11 @@ func (s *Sender) readStats(span clock.Span, blur int64, outage, cut, older bool)
 		t.Answers = answersOf(a, inner, func(r *account.Placed) bool { return inner.Cover(r.Interval()) == inner })
 		t.CutOff = slices.ContainsFunc(p.during, gaveUpOnRelay)
 	}
-	t.Strained, t.StrainedLately = strainedDuring(a, span), strainedDuring(a, clock.Span{From: span.From - leadMs, To: span.From - promptFeedbackMs})
+	t.Strained = strainedDuring(a, span, breaks.leastRTT)
+	t.StrainedLately = strainedDuring(a, clock.Span{From: span.From - leadMs, To: span.From - promptFeedbackMs}, breaks.leastRTT)
 	t.OutOfTouch = slices.ContainsFunc(p.during, outOfTouch)
 	// A queue that is older than the episode is in the usual round trip too.
-	way := Link{UsualRTT: leastRTT(a), RTT: t.RTT}
+	way := Link{UsualRTT: breaks.leastRTT, RTT: t.RTT}
 	t.AnsweredPromptly = t.RTT > 0 && t.RTT < longRTTMs && !way.Delayed() && answersWithin(a, span.Widen(-blur, -blur)) > 1
 	t.PictureUntouched = p.pictureUntouched()
 	tracks := make([]string, 0, mostSentTracks)

@@ -96,15 +96,3 @@ func (q *Search) ThrownOut() *Unserved {
 	}
 	return nil
 }
-
-// sleptThrough reports whether two reports in a row leave most of a span between them: the device slept, or its browser was stopped.
-func sleptThrough(a *account.Account, span clock.Span) bool {
-	for i := 1; i < len(a.Reports); i++ {
-		before, r := &a.Reports[i-1], &a.Reports[i]
-		gap := clock.Span{From: before.At.End, To: r.Interval().From}
-		if r.Seq == before.Seq+1 && gap.Length() > LongMs && 2*gap.Intersect(span).Length() > span.Length() {
-			return true
-		}
-	}
-	return false
-}

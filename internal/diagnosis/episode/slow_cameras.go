@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/report"
@@ -60,13 +59,10 @@ func (q *Search) unmadeSpikes(series []window.Series, seen []spike) (spikes []sp
 	return spikes
 }
 
-// Starved returns when, by its sender's accounts, a picture was held to a fraction of its usual frames, or a source gave nothing.
-func Starved(sender []account.Account) func(window.Stream) []clock.Span {
-	senders := sendersOf(cleaned(slices.Clone(sender)))
-	return func(stream window.Stream) []clock.Span {
-		s := senders[stream.From]
-		return unite(slices.Concat(timesWhen(s.outputOf(stream), (*output).starved), s.deadTimes(stream), s.soundless(stream)))
-	}
+// Starved returns when a picture was held to a fraction of its usual frames, or a source gave nothing.
+func (all Sources) Starved(stream window.Stream) []clock.Span {
+	s := all.senders[stream.From]
+	return unite(slices.Concat(timesWhen(s.outputOf(stream), (*output).starved), s.deadTimes(stream), s.soundless(stream)))
 }
 
 // soundless returns when a microphone that was on sent no packet at all, for longer than a pause in speech usually is.

@@ -186,13 +186,16 @@ func (s *Sender) troubledAround(stream window.Stream, span clock.Span) bool {
 		return false
 	}
 	slow := timesWhen(s.outputOf(stream), func(o *output) bool { return o.limited == report.LimitCPU && o.thin() })
-	return strainedDuring(s.SessionAt(span), span) || slow.Overlap(span.Widen(promptFeedbackMs, 0)) > 0
+	a := s.SessionAt(span)
+	return strainedDuring(a, span, leastRTT(a)) || slow.Overlap(span.Widen(promptFeedbackMs, 0)) > 0
 }
 
 // sending is the time of a sender's reports that end with a stream on, that have speech and no switch, and that book heavy loss.
 type sending struct{ on, spoken, losing spans }
 
-func (s *Sender) sendingOf(stream window.Stream) sending {
+func (s *Sender) sendingOf(stream window.Stream) sending { return s.timesOf(stream).sending() }
+
+func (s *Sender) findSending(stream window.Stream) sending {
 	var on, spoken, losing []clock.Span
 	find := s.finder(stream)
 	for _, a := range s.accounts {

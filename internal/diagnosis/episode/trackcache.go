@@ -28,8 +28,9 @@ type trackTimes struct {
 	output []output
 
 	// Few tickets need the rest, so each takes its pass only once it is asked for.
-	dead   func() spans
-	unsure func() unsureSwitches
+	dead    func() spans
+	unsure  func() unsureSwitches
+	sending func() sending
 	// connection gives what stranded and heard do.
 	connection func() (stranded, heard spans)
 	// cut is when a camera sent far less than before.
@@ -99,6 +100,7 @@ func (s *Sender) findTimes(stream window.Stream) *trackTimes {
 	times := &trackTimes{
 		dead:          sync.OnceValue(func() spans { return s.findDead(stream) }),
 		unsure:        sync.OnceValue(func() unsureSwitches { return s.findUnsureSwitches(stream) }),
+		sending:       sync.OnceValue(func() sending { return s.findSending(stream) }),
 		connection:    sync.OnceValues(func() (stranded, heard spans) { return s.findStranded(stream) }),
 		cut:           sync.OnceValue(func() spans { return s.findCutBack(stream) }),
 		framesUnknown: sync.OnceValue(func() bool { return isCamera && s.neverCountsFrames(stream) }),

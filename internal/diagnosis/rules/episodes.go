@@ -2,7 +2,6 @@ package rules
 
 import (
 	"example.com/freezeframe/internal/diagnosis/episode"
-	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/window"
 )
@@ -32,11 +31,3 @@ func AudienceGrid(span clock.Span) window.Grid { return episode.AudienceGrid(spa
 
 // MayHoldSurge reports whether a step of so many seconds may hold one in which a shared episode shows.
 func MayHoldSurge(c window.Cell, seconds int64) bool { return episode.MayHoldSpike(c, seconds) }
-
-// Starved returns when, by its sender's accounts, any picture was held to a fraction of its usual frames, or any source gave nothing.
-func Starved(sender []account.Account) func(window.Stream) []clock.Span {
-	return episode.Starved(sender)
-}
-
-// Off returns when, by its sender's accounts, any stream was switched off or had nothing to send.
-func Off(sender []account.Account) func(window.Stream) []clock.Span { return episode.Off(sender) }

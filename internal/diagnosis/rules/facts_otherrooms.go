@@ -53,6 +53,10 @@ func (f *facts) settles(relay string) bool {
 // lostOffItsWay reports whether a crowd on another relay lost a sender there, whose stream never passed this one. No fault of one relay explains that.
 func (f *facts) lostOffItsWay(relay string) bool {
 	lost := func(from string) bool {
+		// This spares reading most of a gallery's senders.
+		if f.frozeTogether(from, beside(relay)).hit < crowd {
+			return false
+		}
 		home := f.statsOf(from).Relay
 		return home != relay && home != "" && f.crowdFrozeTogether(from, home) && f.frozeTogether(from, on(home)).crowd()
 	}

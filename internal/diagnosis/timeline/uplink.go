@@ -29,8 +29,7 @@ func UplinkOf(g Grid, s *report.Session, reports []account.Placed) Uplink {
 	u.Off, u.Unmade, u.Failing = map[string][]clock.Span{}, map[string][]clock.Span{}, map[string][]clock.Span{}
 	columns(g, &u.Reports, &u.Limited, &u.Muted, &u.Hidden)
 	columns(g, &u.Kbps, &u.RTT, &u.Packets, &u.Lost)
-	own := []account.Account{{Session: *s, Reports: reports}}
-	off, starved, failing, allSent := rules.Off(own), rules.Starved(own), episode.Failing(own), 1
+	own, allSent := episode.SourcesOf([]account.Account{{Session: *s, Reports: reports}}), 1
 	for i := range reports {
 		allSent += len(reports[i].Sent)
 	}
@@ -40,12 +39,12 @@ func UplinkOf(g Grid, s *report.Session, reports []account.Placed) Uplink {
 			return
 		}
 		stream := window.Stream{From: s.Participant, Track: sent.Track, Kind: sent.Kind}
-		lacking := g.clip(starved(stream))
-		u.Off[sent.Track], u.Starved = g.clip(off(stream)), append(u.Starved, lacking...)
+		lacking := g.clip(own.Starved(stream))
+		u.Off[sent.Track], u.Starved = g.clip(own.Off(stream)), append(u.Starved, lacking...)
 		if sent.Kind == report.Video && len(lacking) > 0 {
 			u.Unmade[sent.Track] = lacking
 		}
-		if times := g.clip(failing(stream)); len(times) > 0 && len(u.Off[sent.Track]) > 0 {
+		if times := g.clip(own.Failing(stream)); len(times) > 0 && len(u.Off[sent.Track]) > 0 {
 			u.Failing[sent.Track] = times
 		}
 	}
