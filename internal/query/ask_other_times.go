@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/rules"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/account"
@@ -60,8 +61,10 @@ func (d *Service) otherTimes(ctx context.Context, q *inquiry, s *subject, readin
 	}
 	troubles, all := troublesBeside(s.span, answer.Trouble.Times)
 	list.Incomplete = !all || answer.Trouble.Lanes < answer.Lanes-answer.Resting
+	stage, _ := d.stages.Get(s.id)
+	reads := otherReads{s, append([]string{s.participant}, stage...), map[clock.Span]scan.Accounts{}}
 	for _, trouble := range troubles {
-		episodes, err := d.episodesDuring(ctx, s, trouble)
+		episodes, err := reads.episodesDuring(ctx, trouble, readsFor(trouble, troubles))
 		list.Incomplete = list.Incomplete || err != nil
 		for _, e := range episodes {
 			span := clock.Span{From: e.Start, To: e.End}
@@ -95,22 +98,45 @@ func troublesBeside(judged clock.Span, times []clock.Span) (troubles []clock.Spa
 	return troubles[:min(len(troubles), mostTroublesRead)], all && len(troubles) <= mostTroublesRead
 }
 
+// otherReads has the reports of a subject's person and of the usual senders that have been fetched for other times, by their ends.
+type otherReads struct {
+	*subject
+	people   []string
+	accounts map[clock.Span]scan.Accounts
+}
+
+// readsFor returns the ends of the reports to fetch for one of some troubles. A storm's faults follow each other so closely that one round serves for all.
+func readsFor(trouble clock.Span, all []clock.Span) clock.Span {
+	reads := make([]clock.Span, len(all))
+	for i, other := range all {
+		reads[i] = rules.Reads(other)
+	}
+	for _, joint := range episode.Unite(reads) {
+		if joint.Overlaps(trouble) && joint.Length() <= stagedSpan {
+			return joint
+		}
+	}
+	return rules.Reads(trouble)
+}
+
 // episodesDuring returns what the subject's person lost at another time. Like a verdict's first round, it asks for the room's usual senders too.
-func (d *Service) episodesDuring(ctx context.Context, s *subject, span clock.Span) ([]verdict.Episode, error) {
-	stage, _ := d.stages.Get(s.id)
-	room := foreseen{people: append([]string{s.participant}, stage...), ends: rules.Reads(span), memory: account.NewMemory()}
+func (r *otherReads) episodesDuring(ctx context.Context, span, ends clock.Span) ([]verdict.Episode, error) {
+	room := foreseen{people: r.people, ends: ends, memory: account.NewMemory()}
 	defer room.memory.Release()
 	room.rounds = rounds(func(question *scan.Question) (*scan.Answer, error) {
 		if question.Windows != nil {
-			question.Late = &room.ends // which has it batched with the rounds of other tickets
+			question.Late = new(rules.Reads(span)) // which has it batched with the rounds of other tickets
 		}
-		return s.room.Ask(ctx, question)
-	}).projected(s.participant)
-	answer, err := room.rounds(&scan.Question{Accounts: &scan.AccountsQuestion{Participants: room.people, Ends: room.ends}})
-	if err != nil {
-		return nil, err
+		return r.room.Ask(ctx, question)
+	}).projected(r.participant)
+	if _, fetched := r.accounts[ends]; !fetched {
+		answer, err := room.rounds(&scan.Question{Accounts: &scan.AccountsQuestion{Participants: room.people, Ends: ends}})
+		if err != nil {
+			return nil, err
+		}
+		r.accounts[ends] = answer.Accounts
 	}
-	room.accounts = answer.Accounts
-	episodes, _, err := rules.Episodes(heeding(ctx, room), s.participant, span)
+	room.accounts = r.accounts[ends]
+	episodes, _, err := rules.Episodes(heeding(ctx, room), r.participant, span)
 	return episodes, err
 }
