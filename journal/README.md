@@ -99,6 +99,7 @@ Their figures cannot be measured again on the very same code.
 - [reads-without-a-leader](reads-without-a-leader.md): A ticket reads from any two copies, without the leader.
 - [owners-of-votes](owners-of-votes.md): A ticket asks the owner of a relay's votes, and not every shard.
 - [ticket-cpu](ticket-cpu.md): Where a ticket's CPU goes.
+- [judging-cpu](judging-cpu.md): The rules and the decoding of a ticket, made cheaper by small steps. No large one keeps the findings.
 - [ticket-path](ticket-path.md): A first round finds the lanes that the later ones need, and what a ticket costs on its way there.
 - [waits-on-a-million](waits-on-a-million.md): A ticket on a million waited in queues and behind timelines, and what ended each wait.
 - [ticket-tail](ticket-tail.md): What made the slowest tickets slow at the peak.
