@@ -44,7 +44,11 @@ func (l *Lane) FillHoles(slot uint32, heads iter.Seq[*report.Head]) bool {
 
 // WaitingIsFull reports whether a session has all the waiting reports that it may.
 func (l *Lane) WaitingIsFull(slot uint32) bool {
-	return l.waiting > 0 && l.sessions[l.seatOf(slot)].loose.full()
+	if l.waiting == 0 {
+		return false
+	}
+	s := &l.sessions[l.seatOf(slot)]
+	return !s.steady && s.loose.full()
 }
 
 // MayWait reports whether any of some reports, which come by rising seq, might have to wait for a neighbour.

@@ -48,20 +48,21 @@ type Lane struct {
 	// registered is the latest start of a session's allowance.
 	registered int64
 	dormant    *dormant // while it is not nil, sessions is
+	waiting    int      // reports, over all sessions
+	roster     *roster.Roster
+	marks      []uint32 // sorted hashes of the ids that a lean lane has shed; nil if it is whole
 
+	// An ordinary report needs nothing from here on, and so none of it is fetched ahead.
 	lateReports  lateReports
 	lateSessions []lateSession
 	// moved has, by slot, when the allowance began of the few seated sessions that came to their gateway from a clock which showed another time.
 	moved map[uint32]int64
 
-	roster   *roster.Roster
-	enrolled Trail    // of the whole roster's records
-	joined   int64    // the joined_at in the last of those
-	marks    []uint32 // sorted hashes of the ids that a lean lane has shed; nil if it is whole
+	enrolled Trail // of the whole roster's records
+	joined   int64 // the joined_at in the last of those
 	departed *departed
 	forms    forms
 	salt     uint32
-	waiting  int // reports, over all sessions
 }
 
 type lateSession struct {

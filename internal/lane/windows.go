@@ -140,8 +140,10 @@ func (s *Stretch) IsGallery() bool {
 func (l *Lane) KeepUp() {
 	// One stray question must not have a copy do this until the next seal.
 	const reportsASession = 4
-	askedAt := int(l.open.windows.askedAt.Load())
-	if len(l.sessions) >= currentFrom && askedAt != 0 && l.open.reports-askedAt < reportsASession*len(l.sessions) {
+	if len(l.sessions) < currentFrom {
+		return
+	}
+	if askedAt := int(l.open.windows.askedAt.Load()); askedAt != 0 && l.open.reports-askedAt < reportsASession*len(l.sessions) {
 		l.open.catchUp()
 	}
 }

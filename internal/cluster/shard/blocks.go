@@ -30,6 +30,9 @@ func (c *blockCoder) code(stretch *lane.Stretch, laneNumber int) (_ history.Code
 	gallery := stretch.IsGallery()
 	// The windows come first, so that the rows find a gallery's layouts parsed.
 	if gallery || stretch.WorthStoring() {
+		for stretch.CatchUpBy(lane.WindowsSlice) {
+			c.job.Yield()
+		}
 		c.windows, err = stretch.Windows().AppendBinary(c.windows)
 		if err != nil {
 			return nil, err

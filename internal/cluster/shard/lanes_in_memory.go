@@ -21,7 +21,7 @@ const idleSeals = 10
 type held struct {
 	id uint64
 
-	touched, dirty bool // only Apply uses these
+	touched, dirty, erased bool // only Apply uses these
 
 	mu   laneLock
 	lane *lane.Lane
@@ -43,8 +43,6 @@ type held struct {
 
 	// summingPanel is held while the panel's windows are worked out from a block, so that a storm's tickets do not each do that.
 	summingPanel sync.Mutex
-
-	erased bool // only Apply uses it
 }
 
 // timeAt returns the log time that the lane's watermark goes by, under the lane's lock.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -209,6 +210,10 @@ func (c *catalog) apply(changes edit) error {
 
 func (c *catalog) stagedPath() string { return c.opt.FS.PathJoin(c.dir, "edit") }
 
+// stagedInATurn is the bytes that take about a millisecond to stage. A large seal's take a hundred, and whatever
+// waits for a core, such as a ticket, would otherwise get one only after ten.
+const stagedInATurn = 64 << 10
+
 func (c *catalog) stage(e *engine, changes edit) error {
 	// Create unlinks the last edit rather than overwriting it, which matters as Pebble links to it.
 	f, err := c.opt.FS.Create(c.stagedPath(), vfs.WriteCategoryUnspecified)
@@ -221,7 +226,12 @@ func (c *catalog) stage(e *engine, changes edit) error {
 		sorted = append(sorted, change{key, value})
 	}
 	slices.SortFunc(sorted, func(a, b change) int { return strings.Compare(a.key, b.key) })
+	written := 0
 	for _, c := range sorted {
+		if written += len(c.key) + len(c.value); written >= stagedInATurn {
+			written = 0
+			runtime.Gosched()
+		}
 		if c.value == nil {
 			err = w.Delete([]byte(c.key))
 		} else {
