@@ -46,6 +46,7 @@ To found a cluster, start its nodes with each other in --peers, and run "freezef
 			shared.gateway.Founder = config.Founder
 			return shared.run(cmd, func(ctx context.Context, secrets []string, log *audit.Log) (*node.Node, error) {
 				config.Secrets, config.Audit, config.Now, config.Dial = secrets, log, wallClock, dialPeer
+				config.Speed = shared.gateway.Speed.Speed
 				return node.Start(ctx, config)
 			})
 		},
