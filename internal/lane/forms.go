@@ -23,7 +23,7 @@ type form struct {
 }
 
 // usualFormBytes is as much of a form as a layout of ten tracks fills.
-const usualFormBytes = 160
+const usualFormBytes = 176
 
 // A parsed track takes five times its bytes, and in a gallery everybody has a layout of their own, with all the others' tracks.
 // A healthy report needs none of them. So a long list is parsed again for trouble, for a question and for the seal.

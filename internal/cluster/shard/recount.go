@@ -228,17 +228,17 @@ func (s *Shard) countAfresh(ctx context.Context, c *contents, partOfRoom bool) (
 	}
 	voter := book.Voter(c.lane, partOfRoom)
 	var layout *report.Layout
-	var cursor votes.Cursor
+	var cursor *votes.Cursor
 	var row report.Row
 	return book, s.eachBatch(ctx, c, func(reports []exported) error {
 		for i := range reports {
 			saved := &reports[i].saved
 			if saved.Layout != layout {
-				layout, cursor = saved.Layout, votes.CursorOf(saved.Layout)
+				layout, cursor = saved.Layout, new(votes.CursorOf(saved.Layout))
 			}
 			stamp := clock.StampOf(&saved.Decode(&row).Head)
 			who := votes.Reporter{Slot: reports[i].slot, Seated: len(c.sessions)}
-			voter.Count(&cursor, layout, &stamp, &row, who)
+			voter.Count(cursor, layout, &stamp, &row, who)
 			voter.NoteStrain(layout, &stamp, &row, who)
 			if relaysign.Vanished(layout, &row, nil) {
 				voter.NoteVanished(&stamp, who)

@@ -24,9 +24,9 @@ func unevenStamps(random *rand.Rand) (stamps []clock.Stamp) {
 }
 
 func TestPlainReportsCountTogetherAsTheyDoOneByOne(t *testing.T) {
-	cursor := CursorOf(&report.Layout{Shape: report.Report{Relay: wanted.Relay, Received: []report.Received{{Kind: report.Audio, Packets: report.N(0)}}}})
+	layout := &report.Layout{Shape: report.Report{Relay: wanted.Relay, Received: []report.Received{{Kind: report.Audio, Packets: report.N(0)}}}}
 	for seed := range uint64(40) {
-		outcome := func(count func(Voter, []clock.Stamp)) []any {
+		outcome := func(count func(Voter, *Cursor, []clock.Stamp)) []any {
 			b, random := NewBook(), rand.New(rand.NewPCG(seed, 1))
 			if seed%8 != 0 {
 				b.CountSessions()
@@ -37,12 +37,17 @@ func TestPlainReportsCountTogetherAsTheyDoOneByOne(t *testing.T) {
 				t.Fatal(err)
 			}
 			b.Begin((first + 80) * 1000)
+			cursors := [...]Cursor{CursorOf(layout), CursorOf(layout)}
 			for range 30 {
-				voter := b.Voter(random.Uint64N(2), false)
+				lane := random.Uint64N(2)
+				voter := b.Voter(lane, false)
 				if seed%3 == 0 {
 					voter = voter.OnAnAddedShard()
 				}
-				count(voter, unevenStamps(random))
+				count(voter, &cursors[lane], unevenStamps(random))
+				if random.IntN(3) == 0 {
+					b.Flush()
+				}
 			}
 			b.Flush()
 			changes, blocks := b.Changes(), b.Seal().Blocks()
@@ -52,10 +57,10 @@ func TestPlainReportsCountTogetherAsTheyDoOneByOne(t *testing.T) {
 			slices.SortFunc(changes, func(a, b Change) int { return cmp.Compare(a.Serial, b.Serial) })
 			return []any{blocks, changes, b.TakeUnsettled()}
 		}
-		together := outcome(func(v Voter, stamps []clock.Stamp) { v.CountEachPlain(&cursor, stamps) })
-		oneByOne := outcome(func(v Voter, stamps []clock.Stamp) {
+		together := outcome(Voter.CountEachPlain)
+		oneByOne := outcome(func(v Voter, cursor *Cursor, stamps []clock.Stamp) {
 			for i := range stamps {
-				v.CountPlain(&cursor, &stamps[i])
+				v.CountPlain(cursor, &stamps[i])
 			}
 		})
 		if !reflect.DeepEqual(together, oneByOne) {

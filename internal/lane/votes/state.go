@@ -53,6 +53,7 @@ type Sealed struct {
 
 // Seal hands over the open pages. Readers still find them in memory until Stored, which must come before the next Seal.
 func (b *Book) Seal() *Sealed {
+	b.epoch++
 	b.open.Clear()
 	s := &Sealed{pages: map[string][]*page{}, State: State{
 		Advanced: b.advanced, Pruned: b.pruned, Born: b.born, Lease: b.lease, Overdue: b.overdue, Rest: b.rest, Debtors: b.debtors.Clone(),
