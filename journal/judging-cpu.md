@@ -25,8 +25,8 @@ A call went from 2.3 to 1.7 ms, and from 1,361 to 654 KB with the tape's own 70.
 
 | change | share of the earlier total, before | after |
 | --- | --- | --- |
-| reports are unpacked into memory that the next ticket uses again, and filled in field by field | 17% | 7% |
-| five of a sender's passes over a stream wait until something asks for them | 14% | 6% |
+| reports are unpacked into memory that the next ticket uses again, and filled in field by field | 16% | 7% |
+| five of a sender's passes over a stream wait until something asks for them | 13% | 6% |
 | an episode's losses stay where they were sorted, and are summed without a map | 4% | 2% |
 | a sentence's braces are filled without building a `strings.Replacer` | 0.7% | none seen |
 
@@ -52,8 +52,8 @@ A typed ticket's other times take one round where their reports overlap, as in a
 | Reading a sender once for all tickets | Not built. Each ticket reads them around its own losses, and what is found at the ends of that differs. So findings would change |
 | Cutting a keynote's senders down to one received track, as a gallery's are | Not built. The rules read a sender's received tracks in smaller rooms, so findings could change |
 
-**My wrong guess** was that the senders' reports were the bulk, and could be shared. They were under a quarter of the rules. What is left is one pass after another over some 500 reports of six tracks, each for a reason of its own.
-Only reading fewer reports would halve that, and it needs new rules.
+**My wrong guess** was that the senders' reports were the bulk, and could be shared. They were about a quarter of the rules. What is left is one pass after another over some 500 reports of six tracks, each for a reason of its own.
+I see no way to halve that but to read fewer reports, which needs new rules.
 
 ## Why one node does more
 
