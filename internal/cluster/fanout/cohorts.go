@@ -58,7 +58,10 @@ func (r *Router) FindCohorts(ctx context.Context, q query.CohortsQuestion) (*coh
 func (r *Router) sharedSearch(ctx context.Context, q query.CohortsQuestion, passOn bool) (search, error) {
 	life, patience := settledLife, searchWait
 	if q.Settled == 0 {
-		life, patience = openLife, 3*(provisionalWait+r.trips(1)) // a search has three rounds
+		life = openLife
+	}
+	if q.Settled == 0 && passOn { // The searcher waits for as long as the gateway does.
+		patience = 3 * (provisionalWait + r.trips(1)) // a search has three rounds
 	}
 	if known, _ := r.searches.recent.Get(q); time.Since(known.began) < life {
 		return known, nil

@@ -32,7 +32,11 @@ func (r *Router) askSearcher(ctx context.Context, q query.CohortsQuestion) (_ se
 	if err != nil {
 		return search{}, false
 	}
-	ctx, cancel := context.WithTimeout(ctx, ownerWait+r.trips(2))
+	wait := ownerWait
+	if q.Settled == 0 {
+		wait = openLife // Its ticket has given up long before, and a search at every gateway would only slow the shards more.
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait+r.trips(2))
 	defer cancel()
 	asked := time.Now()
 	got, err := rpc.Ask[agedSearch](ctx, r.peers, quorum.order()[shard][0], searchMethod, r.address(q))

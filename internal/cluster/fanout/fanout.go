@@ -46,14 +46,15 @@ type Router struct {
 	links    *links
 	searches *searches
 	// stranded is when a shard was last found to have no majority.
-	stranded    atomic.Pointer[time.Time]
-	judges      judges
-	health      health
-	usual       usualMemo
-	lobby       lobby
-	moments     *moments
-	noteBatches *noteBatches
-	batches     *batches
+	stranded      atomic.Pointer[time.Time]
+	ownGatherings ownGatherings
+	judges        judges
+	health        health
+	usual         usualMemo
+	lobby         lobby
+	moments       *moments
+	noteBatches   *noteBatches
+	batches       *batches
 	// hasAllVotes is set by LacksVotesUntil.
 	hasAllVotes atomic.Bool
 	// erasuresHeard has when this process first heard of each count. See heedErasures.
@@ -67,6 +68,7 @@ func New(cluster *dispatch.Client, peers *rpc.Client, laneSize int, now func() t
 	r := &Router{cluster: cluster, peers: peers, laneSize: cmp.Or(laneSize, DefaultLaneSize), now: now, large: large, located: located, links: newLinks(), searches: newSearches()}
 	r.moments = newMoments(cluster.Replicas, r.pollNode)
 	r.batches = newBatches()
+	r.ownGatherings = newOwnGatherings()
 	r.noteBatches = newNoteBatches(r.commitNotes)
 	r.erasuresHeard, _ = lru.New[namesErased, time.Time](largeRooms)
 	return r

@@ -166,7 +166,7 @@ func (r *Router) longestHold() int64 {
 
 // scatterVotes lets a surviving copy answer a ticket's question if that could be final there, and then sets fromSurvivor.
 func (r *Router) scatterVotes(ctx context.Context, q *query.VotesQuestion, shards int, fromSurvivor *atomic.Bool) (_ <-chan shardReply[shard.Votes], down <-chan uint32) {
-	question := shard.VotesQuestion{Wants: q.Wants, FoundingShards: r.cluster.FoundingShards(), Pooled: q.Pooled, Apart: q.Apart}
+	question := shard.VotesQuestion{Wants: q.Wants, FoundingShards: r.cluster.FoundingShards(), Pooled: q.Pooled, Apart: q.Apart, Incident: q.Incident}
 	if !forOwners(q) || q.Until == 0 {
 		return scatter[shard.Votes](ctx, r, shards, votesMethod, question), nil
 	}

@@ -3,6 +3,7 @@ package fanout
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -117,7 +118,9 @@ func (r *Router) votesOfAllShards(ctx context.Context, q *query.VotesQuestion) (
 // votesOfOneOwner asks the shards itself if the owner is down or slow. It can wait for longer, and tell what is out of reach.
 func (r *Router) votesOfOneOwner(ctx context.Context, id uint32, q *query.VotesQuestion) (*query.Votes, error) {
 	got, err := r.askOwner(ctx, id, q)
-	if err != nil {
+	if errors.Is(err, errOwnerBusy) {
+		return r.votesBesideABusyOwner(ctx, q)
+	} else if err != nil {
 		return r.votesOfAllShards(ctx, q)
 	}
 	if got.Refusal != nil {
@@ -154,7 +157,11 @@ func (r *Router) askOwner(ctx context.Context, id uint32, q *query.VotesQuestion
 	s.call = func(ctx context.Context, addr string, _ []uint32) (*ownedVotes, error) {
 		return rpc.Ask[ownedVotes](ctx, r.peers, addr, ownedVotesMethod, r.address(shardRequest[ownerQuestion]{id, quorum.index(id), question}))
 	}
-	return s.gather(ctx, []uint32{id}, 0)
+	got, err := s.gather(ctx, []uint32{id}, 0)
+	if err != nil && ctx.Err() != nil {
+		return nil, errOwnerBusy
+	}
+	return got, err
 }
 
 // ServeOwners lets a node answer for the owners that it has copies of, and announce its copies' changes to theirs.

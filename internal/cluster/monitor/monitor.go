@@ -88,6 +88,8 @@ type monitor struct {
 	series  *series
 	// travel is what distance adds to each step of this round.
 	travel time.Duration
+	// heard has each shard's time when it last answered, or 0.
+	heard []int64
 	// inUse has the relays that several rooms are using.
 	inUse map[string]*usedRelay
 }
@@ -141,7 +143,7 @@ func (m *monitor) round(ctx context.Context) {
 
 	telling, cancel := context.WithTimeout(ctx, stepWait+m.travel)
 	defer cancel()
-	lease, failed := leaseOf(pulses), make([]bool, len(pulses))
+	lease, failed := m.leaseAfter(pulses), make([]bool, len(pulses))
 	var told sync.WaitGroup
 	for id := range reviews {
 		review := &reviews[id]
@@ -181,12 +183,21 @@ func (m *monitor) inOneTrip(ctx context.Context) context.Context {
 	return m.Regions.AsOfNow(ctx)
 }
 
-// leaseOf returns how far the relays' watermarks may go, or 0 if a shard did not answer.
-func leaseOf(pulses []*shard.Pulse) int64 {
-	if len(pulses) == 0 || slices.Contains(pulses, nil) {
+// leaseAfter returns how far the relays' watermarks may go, or 0 while some shard has never answered.
+// It goes by the shard that was heard longest ago. Of a hundred shards one may miss every round, and only one that stays silent must stop them.
+func (m *monitor) leaseAfter(pulses []*shard.Pulse) int64 {
+	for id, p := range pulses {
+		if id == len(m.heard) {
+			m.heard = append(m.heard, 0)
+		}
+		if p != nil {
+			m.heard[id] = p.Now
+		}
+	}
+	if len(pulses) == 0 || slices.Contains(m.heard, 0) {
 		return 0
 	}
-	return slices.MinFunc(pulses, func(a, b *shard.Pulse) int { return int(a.Now - b.Now) }).Now - watermark.Lag + leaseMs
+	return slices.Min(m.heard) - watermark.Lag + leaseMs
 }
 
 // failing returns the cases of the relays that look as if they have just failed.

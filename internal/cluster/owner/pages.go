@@ -102,12 +102,12 @@ func (r *reading) kept(want relayvote.Want, first int64) *page {
 	if r.incident { // It reads the tickets' pages too, and first, as a storm keeps those fresh.
 		ofTickets := keys[0]
 		ofTickets.incident = false
-		if p, found := r.pages.Get(ofTickets); found && p.serves(ofTickets, want) && r.withoutRenewing().accepts(p, lastIn(want, first)) {
+		if p, found := r.pages.Get(ofTickets); found && serves(ofTickets, p.apart, want) && r.withoutRenewing().accepts(p, lastIn(want, first)) {
 			return p
 		}
 	}
 	for _, key := range keys {
-		if p, found := r.pages.Get(key); found && p.serves(key, want) && r.accepts(p, lastIn(want, first)) {
+		if p, found := r.pages.Get(key); found && serves(key, p.apart, want) && r.accepts(p, lastIn(want, first)) {
 			return p
 		}
 	}
@@ -119,9 +119,9 @@ func lastIn(want relayvote.Want, first int64) int64 {
 	return min(want.Seconds.Next, first+pageSeconds) - 1
 }
 
-// serves reports whether a page has the total of the relay that a want is about.
-func (p *page) serves(key pageKey, want relayvote.Want) bool {
-	return !key.pooled || p.apart.Has(relayvote.TotalID(want.About))
+// serves reports whether a page that keeps some groups apart has the total of the relay that a want is about.
+func serves(key pageKey, apart *relayvote.Groups, want relayvote.Want) bool {
+	return !key.pooled || apart.Has(relayvote.TotalID(want.About))
 }
 
 // accepts reports whether a page will do up to a second.

@@ -71,6 +71,7 @@ func (r *reading) probeTotals(ctx context.Context, q *query.VotesQuestion) (wate
 // flight is a shared gathering. Tickets wait until it is ready, which may be before it ends.
 type flight struct {
 	want  relayvote.Want
+	apart *relayvote.Groups // as in a page
 	ready chan struct{}
 }
 
@@ -101,10 +102,10 @@ func (r *reading) flightsFor(want relayvote.Want) (all, added []*flight) {
 	defer r.mu.Unlock()
 	for first := want.Seconds.First; first < want.Seconds.Next; first += pageSeconds {
 		key := r.keyOf(want, first, false)
-		if r.flights[key] == nil {
+		if f := r.flights[key]; f == nil || !serves(key, f.apart, want) {
 			if len(added) == 0 || added[len(added)-1].want.Seconds.Next != first {
 				want.Seconds.First = first
-				added = append(added, &flight{want: want, ready: make(chan struct{})})
+				added = append(added, &flight{want: want, apart: r.apart, ready: make(chan struct{})})
 			}
 			r.flights[key] = added[len(added)-1]
 			r.flights[key].want.Seconds.Next = first + pageSeconds

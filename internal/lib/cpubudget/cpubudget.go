@@ -32,6 +32,8 @@ var (
 	Tickets = &Share{sure: atMost(1, 4), most: atMost(3, 4)}
 	// Pages is for the dear questions on a large room, such as a timeline's.
 	Pages = &Share{sure: atMost(1, 8), most: atMost(1, 3)}
+	// Incidents is for the monitor's readings of every room: its searches for cohorts, and its controls.
+	Incidents = &Share{sure: atMost(1, 8), most: atMost(1, 3)}
 )
 
 // atLeast rounds a fraction of the cores up.
