@@ -35,7 +35,7 @@ func (r *Router) Review(ctx context.Context, id uint32, review *command.Review) 
 func (r *Router) RelaysNow(ctx context.Context) (*query.RelayList, error) {
 	const recentSeconds = 3
 	seconds := query.RecentSeconds(r.now(), recentSeconds)
-	pulses := r.Pulse(ctx, &shard.PulseQuestion{Seconds: seconds})
+	pulses := r.Pulse(ctx, &shard.PulseQuestion{Seconds: seconds, Packed: true})
 	if silent := slices.Index(pulses, nil); silent >= 0 {
 		return nil, apierr.New(apierr.Unavailable, "some rooms are out of reach: no copy of shard %d answered in time", silent)
 	}

@@ -128,7 +128,7 @@ func (m *monitor) round(ctx context.Context) {
 	m.allowForDistance()
 	asking, cancel := context.WithTimeout(ctx, stepWait+m.travel)
 	began := time.Now()
-	pulses := m.Cluster.Pulse(asking, &shard.PulseQuestion{Seconds: seconds, Work: true, Resting: m.events.resting()})
+	pulses := m.Cluster.Pulse(asking, &shard.PulseQuestion{Seconds: seconds, Work: true, Packed: true, Resting: m.events.resting()})
 	cancel()
 	m.cases.strained = time.Since(began) > slowPulse+m.travel
 	m.cases.allAnswer = !slices.Contains(pulses, nil)

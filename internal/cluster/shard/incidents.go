@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
@@ -66,6 +65,8 @@ type PulseQuestion struct {
 	Work bool
 	// Resting has, sorted, the incidents whose events are not wanted now.
 	Resting []string `cbor:",omitempty"`
+	// Packed asks for PackedRelays in place of Relays. Release 4.0.0 knows only those.
+	Packed bool `cbor:",omitempty"`
 }
 
 // Pulse answers a PulseQuestion.
@@ -73,8 +74,9 @@ type Pulse struct {
 	// Now is the time of the shard's last tick.
 	Now int64
 	// Relays has a result for each of the seconds.
-	Relays   map[string][]relayvote.Result
-	Suspects []incidentstore.Suspect
+	Relays       map[string][]relayvote.Result
+	PackedRelays []byte `cbor:",omitempty"`
+	Suspects     []incidentstore.Suspect
 	// Pinned has those of them that have a provisional incident.
 	Pinned []incident.Case `cbor:",omitempty"`
 	// Events are those that no webhook has taken yet, oldest first.
@@ -91,6 +93,9 @@ func (s *Shard) Pulse(q *PulseQuestion) (*Pulse, error) {
 			return err
 		}
 		p.Relays = counted.Pulse()
+		if q.Packed {
+			p.Relays, p.PackedRelays = nil, packRelays(p.Relays)
+		}
 		if !q.Work {
 			return nil
 		}
@@ -118,22 +123,6 @@ func (s *Shard) localBlocks(lane uint64, ends clock.Span) ([]history.Block, erro
 		err = nil
 	}
 	return slices.DeleteFunc(blocks, func(b history.Block) bool { return b.Archived }), err
-}
-
-// SumRelays adds up the relays of those shards that answered.
-func SumRelays(pulses []*Pulse) map[string][]relayvote.Result {
-	sums := map[string][]relayvote.Result{}
-	for _, p := range pulses {
-		for name, results := range cmp.Or(p, new(Pulse)).Relays {
-			if sums[name] == nil {
-				sums[name] = make([]relayvote.Result, len(results))
-			}
-			for i, r := range results {
-				sums[name][i].Add(r)
-			}
-		}
-	}
-	return sums
 }
 
 // VotesOf returns the evidence on relays that a lane which is gone was part of, during one of its notes.
