@@ -160,6 +160,11 @@ func (k *Keeper) havePassed(q *query.VotesQuestion) bool {
 func (r *reading) keep(want relayvote.Want, got *Gathered, nth int) []*page {
 	evidence := &got.Evidence[nth]
 	pages := r.split(want.Seconds, evidence, got)
+	if want.Relay == relayvote.AllRelays {
+		for _, p := range pages {
+			p.apart = r.apart
+		}
+	}
 	if got.Gap == nil {
 		for _, p := range pages {
 			r.pages.Put(r.keyOf(want, p.first, evidence.ForOneRelay), p, p.bytes())

@@ -19,6 +19,8 @@ const (
 	openLife = 4 * time.Second
 	// From refreshAfter on, one ticket gathers a page again while the others still read it. Or else they would all do so at once.
 	refreshAfter = 3 * time.Second
+	// A chronic fault's incident opens a minute or more after its start. While it is provisional, its pools may be chronicLife old.
+	chronicLife = 10 * time.Second
 )
 
 type pageKey struct {
@@ -129,6 +131,8 @@ func (r *reading) accepts(p *page, last int64) bool {
 	switch age := r.at.Sub(p.at); {
 	case p.stamp == r.board.Stamp(p.first) && relayvote.Settled(last, p.watermark):
 		return true
+	case r.incident && !r.exact && p.apart != nil && p.gap == nil && age < chronicLife:
+		return true
 	case r.exact || age > openLife:
 		return false
 	default:
@@ -160,7 +164,7 @@ func (r *reading) takeKept(votes *query.Votes, evidence *relayvote.Evidence, wan
 // split cuts what has been gathered into pages. It adds up each room's tallies, and so the totals of all shards.
 func (r *reading) split(seconds relayvote.Seconds, evidence *relayvote.Evidence, of *Gathered) (pages []*page) {
 	for first := seconds.First; first < seconds.Next; first += pageSeconds {
-		p := &page{first: first, apart: r.apart, watermark: evidence.Watermark, expired: of.Expired, stamp: r.board.Stamp(first)}
+		p := &page{first: first, watermark: evidence.Watermark, expired: of.Expired, stamp: r.board.Stamp(first)}
 		if !of.OnlySettled {
 			p.at = r.at
 		}

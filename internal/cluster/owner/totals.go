@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/diagnosis/relayvote"
+	"example.com/freezeframe/internal/lane/votes"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/panics"
 	"example.com/freezeframe/internal/query"
@@ -77,7 +78,7 @@ type flight struct {
 
 // awaitTotals has the pages of a want gathered that are not kept, and reports whether they were ready before ctx ended.
 func (r *reading) awaitTotals(ctx context.Context, q query.VotesQuestion, want relayvote.Want) (ready bool) {
-	all, begun := r.flightsFor(r.lacking(want))
+	all, begun := r.flightsFor(r.asCounted(r.lacking(want)))
 	for _, f := range begun {
 		r.Spawn(func() { _ = r.fly(context.WithoutCancel(ctx), q, f) }) // Whoever still lacks a page gathers it, and meets the error then.
 	}
@@ -94,6 +95,14 @@ func (r *reading) awaitTotals(ctx context.Context, q query.VotesQuestion, want r
 // lacking returns the pages of a want that must be gathered.
 func (r *reading) lacking(want relayvote.Want) relayvote.Want {
 	return r.takeKept(new(query.Votes), new(relayvote.Evidence), want)
+}
+
+// asCounted widens a pool's want to the pages in which shards count. Half of such a page costs them nearly as much as all of it.
+func (r *reading) asCounted(want relayvote.Want) relayvote.Want {
+	if pages := votes.PagesOver(want.Seconds); r.apart != nil && len(pages) > 0 {
+		want.Seconds = relayvote.Seconds{First: pages[0].First, Next: pages[len(pages)-1].Next}
+	}
+	return want
 }
 
 // flightsFor returns the flights that cover a want's pages. It adds one for each run of pages that has none, which the caller must fly.

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"example.com/freezeframe/internal/diagnosis/relayvote"
+	"example.com/freezeframe/internal/lib/prefetch"
 	"example.com/freezeframe/internal/lib/varint"
 )
 
@@ -24,14 +25,24 @@ func (b *Book) ReadEveryRelay(seconds relayvote.Seconds, lane uint64) *EveryRela
 	return all
 }
 
+// pagesAhead of the one that is read, a page is asked for. They are thousands, and seldom in the processor's cache.
+const pagesAhead = 4
+
+func (d datedPage) overlaps(seconds relayvote.Seconds) bool {
+	return d.first < seconds.Next && d.first+pageSeconds > seconds.First
+}
+
 // eachPage visits the pages in memory that overlap some seconds, and returns the log index up to which blocks hold the rest.
 // visit must not keep the counts.
 func (b *Book) eachPage(seconds relayvote.Seconds, visit func(relay string, c Counted)) (sealed uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, pages := range [...][]datedPage{b.sealing, b.opened} {
-		for _, dated := range pages {
-			if p := dated.page; dated.first < seconds.Next && dated.first+pageSeconds > seconds.First && !relayvote.IsVoteless(p.relay.name) {
+		for i, dated := range pages {
+			if next := pages[min(i+pagesAhead, len(pages)-1)]; next.overlaps(seconds) {
+				prefetch.Of(next.page).Fetch()
+			}
+			if p := dated.page; dated.overlaps(seconds) && !relayvote.IsVoteless(p.relay.name) {
 				visit(p.relay.name, Counted{p.lane, p.tally(), p.behind})
 			}
 		}
