@@ -18,7 +18,9 @@ const (
 )
 
 // onPanel reports whether the witnesses are only a panel of the audience.
-func (f *facts) onPanel() bool { return f.further.ofPanel != nil && f.further.ofPanel() }
+func (e *furtherEvidence) onPanel() bool { return e.ofPanel != nil && e.ofPanel() }
+
+func (f *facts) onPanel() bool { return f.further.onPanel() }
 
 // frozeAmongAll counts those who lost a sender from the episode's first second on, against all other witnesses.
 // Beside another fault few are either that or clean, so that among thousands any handful could outnumber the clean.
@@ -49,9 +51,10 @@ func (f *facts) moreThanPrivate(from, relay, inQuestion string) bool {
 	return !f.onPanel() || there.surelyOver(privatePercent, strayingDeviations) || f.frozeAmongAll(from, beside(inQuestion)).atLeast(2*privatePercent)
 }
 
-// onlyJustMostOfPanel reports whether a crowd was hit by so small a margin that the whole relay's may be under crowdPercent.
-func (f *facts) onlyJustMostOfPanel(v votes) bool {
-	return f.onPanel() && f.severe() && !v.atLeast(wholePercent) && !v.surelyOver(crowdPercent, tellingDeviations)
+// beyondChanceOnPanel reports whether a share of one relay's witnesses is surely over a limit, if they are only its panel.
+// It is for a doubt that makes a verdict wait, which is not worth reading everybody for.
+func (f *facts) beyondChanceOnPanel(v votes, percent int) bool {
+	return !f.onPanel() || v.surelyOver(percent, tellingDeviations)
 }
 
 // panelHardlyClean reports whether nearly all of a relay's panel had trouble with a sender for a part of the episode.

@@ -175,7 +175,8 @@ func sparedMayBeAwaited(f *facts) bool {
 	before := f.viewersBefore(f.Link.Relay)
 	short := func(before int, among filter) bool {
 		missing := before - f.reporting(among)
-		return missing > 1 && stat.Percent(missing, before) >= 2*privatePercent
+		many := missing > 1 && stat.Percent(missing, before) >= 2*privatePercent
+		return many && f.beyondChanceOnPanel(votes{missing, before - missing}, 2*privatePercent)
 	}
 	return short(before.Here, on(f.Link.Relay)) || !f.search.Crowded && short(before.Anywhere, anywhere)
 }

@@ -138,10 +138,6 @@ func sendersRelayFailedItsViewers(f *facts) bool {
 		if elsewhere.cleared() {
 			here.hit += f.silent(from, on(f.sender.Relay))
 		}
-		// A sample's luck must not clear an uplink that shows a fault of its own.
-		if f.onlyJustMostOfPanel(here) && senderLostPackets(f) {
-			return false
-		}
 		return here.hit > 1 && f.whole(f, here) && (elsewhere.cleared() || !elsewhere.any() && f.cleanAccount(from))
 	})
 }

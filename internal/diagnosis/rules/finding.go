@@ -89,10 +89,10 @@ func (q *evaluation) compare(groups, earlier []*episode.Group, witnesses int) er
 }
 
 // classify decides each episode of groups that were compared, and returns the findings, worst first.
-func (q *evaluation) classify(groups []*episode.Group) ([]*finding, error) {
+func (q *evaluation) classify(groups []*episode.Group, draw tilt) ([]*finding, error) {
 	var findings []*finding
 	for _, g := range groups {
-		outcomes := q.outcomesOf(g)
+		outcomes := q.outcomesOf(g, draw)
 		for _, e := range g.Episodes {
 			if err := q.Late(); err != nil {
 				return nil, err

@@ -107,6 +107,8 @@ func (in Inquiry) hear(leads []*Lead, audience int, call func([]*Lead) error) ([
 
 // jury is the hearing of one inquiry.
 type jury struct {
+	// ofPanel is set for the ticket of a juror who is heard on the panel.
+	ofPanel func() bool
 	Inquiry
 	audience int
 	// cases has the largest first.

@@ -7,7 +7,7 @@ import (
 	"example.com/freezeframe/internal/diagnosis/episode"
 )
 
-// ErrThinPanel is what a panel's round fails with if it has too few witnesses to decide.
+// ErrThinPanel is what a panel's round or judgement fails with if it has too few witnesses to decide.
 var ErrThinPanel = errors.New("the panel has too few witnesses")
 
 // Panel is a very large room as its viewers' verdicts see it. Jurors who are of it give those same verdicts, for a fraction of the work.
@@ -43,7 +43,7 @@ func (j *jury) testimonyOf(who juror) ([]Testimony, error) {
 		return j.examine(who)
 	}
 	narrowed := *j
-	narrowed.Room = j.Panel.Room
+	narrowed.Room, narrowed.ofPanel = j.Panel.Room, func() bool { return true }
 	said, err := narrowed.examine(who)
 	if errors.Is(err, ErrThinPanel) {
 		return j.examine(who)

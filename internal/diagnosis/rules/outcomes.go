@@ -78,7 +78,7 @@ type relaySum struct {
 	next     int
 }
 
-func (q *evaluation) outcomesOf(g *episode.Group) *outcomes {
+func (q *evaluation) outcomesOf(g *episode.Group, draw tilt) *outcomes {
 	all, viewer := &outcomes{bySender: map[string]*senderOutcomes{}}, ""
 	if v := g.Episodes[0].Viewer; v != nil {
 		viewer = v.Session.Participant
@@ -86,7 +86,7 @@ func (q *evaluation) outcomesOf(g *episode.Group) *outcomes {
 	of := func(from string) *senderOutcomes {
 		return remembered(all.bySender, from, func(string) *senderOutcomes { return new(senderOutcomes) })
 	}
-	for rest := g.Answer.Outcomes; len(rest) > 0; {
+	for rest := draw.apply(g.Answer.Outcomes); len(rest) > 0; {
 		n := 1
 		for n < len(rest) && rest[n].From == rest[0].From {
 			n++

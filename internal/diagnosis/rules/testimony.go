@@ -106,7 +106,7 @@ func (q *evaluation) testimonies(v *verdict.Verdict, who juror, wanted func(*fin
 func (j *jury) ticketOf(participant string, span clock.Span) (*evaluation, *verdict.Verdict, error) {
 	room := Heeding(jurorsRoom{j.Room, participant}, episode.LateIn(j.Room))
 	ticket := newEvaluation(room, participant, span.Intersect(j.Span))
-	v, err := ticket.judge(Options{Others: j.Others, Audience: j.audience})
+	v, err := ticket.judge(Options{Others: j.Others, Audience: j.audience, Panel: j.ofPanel})
 	return ticket, v, err
 }
 

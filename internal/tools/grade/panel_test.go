@@ -28,7 +28,7 @@ import (
 var (
 	panelSeed  = flag.Uint64("panel-seed", 1, "the first seed on which verdicts of the panel are compared with everybody's")
 	panelSeeds = flag.Uint64("panel-seeds", 0, "how many seeds to compare; each takes about a minute")
-	panelRooms = flag.String("panel-rooms", "storm wide kinds", "in which rooms")
+	panelRooms = flag.String("panel-rooms", "storm wide kinds", "in which rooms: storm, large, wide or kinds")
 )
 
 // withPanelFrom is rooms that have a panel from another audience on.
@@ -158,8 +158,13 @@ func worthOf(answer *truth.Truth, v *verdict.Verdict) worth {
 }
 
 // storm compares a real storm's tickets as they are asked, in steps of 5 s, and once all reports are in.
-func (p *panelTally) storm(seed uint64) error {
-	const seats, length, step = 20_000, 150_000, 5000
+func (p *panelTally) storm(seed uint64) error { return p.stormAmong(20_000, seed) }
+
+// large is a storm with as many in the panel as the smallest room that has one in the product.
+func (p *panelTally) large(seed uint64) error { return p.stormAmong(66_000, seed) }
+
+func (p *panelTally) stormAmong(seats int, seed uint64) error {
+	const length, step = 150_000, 5000
 	during := world.Span{From: scenario.DefaultStart + 30_000, To: scenario.DefaultStart + length}
 	m, err := mix.New(mix.Config{Seed: seed, Start: scenario.DefaultStart, Length: (length + 30_000) * time.Millisecond, Seats: seats, Keynote: seats, Storm: during})
 	if err != nil {
@@ -257,7 +262,7 @@ func TestThePanelGivesEverybodysBlame(t *testing.T) {
 	if *panelSeeds == 0 {
 		t.Skip("it takes a minute for each seed; give -panel-seeds")
 	}
-	rooms := map[string]func(*panelTally, uint64) error{"storm": (*panelTally).storm, "wide": (*panelTally).wide, "kinds": (*panelTally).kinds}
+	rooms := map[string]func(*panelTally, uint64) error{"storm": (*panelTally).storm, "large": (*panelTally).large, "wide": (*panelTally).wide, "kinds": (*panelTally).kinds}
 	for seed := *panelSeed; seed < *panelSeed+*panelSeeds; seed++ {
 		for name := range strings.FieldsSeq(*panelRooms) {
 			p := &panelTally{t: t, seed: seed, counts: map[string]int{}}
