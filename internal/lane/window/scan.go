@@ -53,6 +53,9 @@ func (a *asking) scan(sets []*summary.Set, relays *relayNames) {
 	defer j.release()
 	defer t.release()
 	t.joined = j.treatsAlike()
+	for sender, read := range j.kinds {
+		t.bySender[sender][0].kinds = read
+	}
 	t.addAll(all, readBy(p.reads()), &limit)
 
 	sum, own := new(partial), p.ownSessions(r)

@@ -25,7 +25,8 @@ type table struct {
 	// several has the whole stories of those who had several views. Columns have nothing of them.
 	several map[uint32]*tangle
 	// bySender has the joined trails, and a place for each session with any sign on that sender.
-	bySender []column
+	// Each sender has one column at first, and gets another when a probe reads only some kinds of their tracks.
+	bySender [][]column
 	// byTrack has the other trails: those of loss, and those of silence.
 	byTrack [][2]column
 }
@@ -43,7 +44,8 @@ func (t *table) reset(l *legend, p page) {
 	t.legend, t.page, t.joined, t.views, t.reported = l, p, nil, t.views[:0], t.reported[:0]
 	clear(t.several)
 	for i := range t.bySender {
-		t.bySender[i].reset()
+		t.bySender[i] = t.bySender[i][:1]
+		t.bySender[i][0].reset()
 	}
 	for i := range t.byTrack {
 		t.byTrack[i][0].reset()
@@ -56,8 +58,13 @@ func (t *table) reset(l *legend, p page) {
 func (t *table) grow(rows int) {
 	t.views, t.reported = lengthened(t.views, rows), lengthened(t.reported, rows)
 	// Columns past the end are empty, and may have memory to reuse.
+	known := len(t.bySender)
 	senders, tracks := len(t.senders.list), len(t.tracks)
 	t.bySender, t.byTrack = slices.Grow(t.bySender, senders-len(t.bySender))[:senders], slices.Grow(t.byTrack, tracks-len(t.byTrack))[:tracks]
+	for sender := known; sender < senders; sender++ {
+		t.bySender[sender] = lengthened(t.bySender[sender], 1)
+		t.bySender[sender][0].kinds = allKinds
+	}
 }
 
 // mapped is a set, and its numbers in the terms of a table's legend.
@@ -106,6 +113,8 @@ func (t *table) trailOf(s mapped, mark *summary.Interval) trail {
 	return one
 }
 
+func (t *table) kindOf(of track) kinds { return kindsOf(t.streams.list[of.index()].Kind) }
+
 func (s mapped) trackOf(mark *summary.Interval) track {
 	if mark.ID >= uint32(len(s.tracks)) || mark.Length <= 0 {
 		return noTrack
@@ -120,24 +129,35 @@ func (t *table) mark(row uint32, s mapped, mark *summary.Interval) {
 	case only == severalViews:
 		whole := t.several[row]
 		whole.trails, whole.untidy = append(whole.trails, one), true
-	case one.quiet || !t.joins(only, one.track):
-		t.bySender[one.track.sender()].headOf(row).graded |= hasTracks
-		t.byTrack[one.track.index()][bit(one.quiet)].add(row, &one)
 	default:
-		t.bySender[one.track.sender()].add(row, &one)
+		joined, columns := !one.quiet && t.joins(only, one.track), t.bySender[one.track.sender()]
+		for i := range columns {
+			switch c := &columns[i]; {
+			case c.kinds&t.kindOf(one.track) == 0:
+			case joined:
+				c.add(row, &one)
+			default:
+				c.headOf(row).graded |= hasTracks
+				t.byTrack[one.track.index()][bit(one.quiet)].add(row, &one)
+			}
+		}
 	}
+}
+
+func (t *table) joinsSender(sender uint32) bool {
+	return int(sender) < len(t.joined) && t.joined[sender]
 }
 
 // joins reports whether the loss on a track of a session with one view goes on the sender's trail. Loss on a track that it did not take in does not count.
 func (t *table) joins(only view, of track) bool {
-	if int(of.sender()) >= len(t.joined) || !t.joined[of.sender()] {
+	if !t.joinsSender(of.sender()) {
 		return false
 	}
-	taken := t.subscriptions[only.subscription].tracks
-	if len(taken) == len(t.tracks) {
-		return true
+	taken := &t.subscriptions[only.subscription]
+	if of.index() < lowTrackCount {
+		return taken.lowTracks&of.lowBit() != 0
 	}
-	_, found := slices.BinarySearch(taken, of)
+	_, found := slices.BinarySearch(taken.tracks, of)
 	return found
 }
 
@@ -158,30 +178,31 @@ func (t *table) firstMissingOfRun(s mapped, run *summary.Interval) int {
 
 // firstMissingOfMark is the same for a mark.
 func (t *table) firstMissingOfMark(s mapped, mark *summary.Interval) int {
-	var known trail
 	switch one, only := t.trailOf(s, mark), t.views[mark.Slot]; {
 	case one.track == noTrack:
 		return pageLength
 	case only == severalViews:
+		var known trail
 		trails := t.tidied(mark.Slot).trails
 		if i, found := slices.BinarySearchFunc(trails, one, compareTrails); found {
 			known = trails[i]
 		}
 		return known.firstMissing(&one)
+	case one.quiet || !t.joins(only, one.track):
+		return t.byTrack[one.track.index()][bit(one.quiet)].firstMissing(mark.Slot, &one)
 	default:
-		c := &t.bySender[one.track.sender()]
-		if one.quiet || !t.joins(only, one.track) {
-			c = &t.byTrack[one.track.index()][bit(one.quiet)]
+		first, columns := pageLength, t.bySender[one.track.sender()]
+		for i := range columns {
+			if c := &columns[i]; c.kinds&t.kindOf(one.track) != 0 {
+				first = min(first, c.firstMissing(mark.Slot, &one))
+			}
 		}
-		if i := c.find(mark.Slot); i >= 0 {
-			known.touched, known.grades = c.heads[i].touched, *c.gradesOf(&c.heads[i], &known.grades)
-		}
-		return known.firstMissing(&one)
+		return first
 	}
 }
 
-// addSession is addAll for one slot's intervals in a part of the page.
-func (t *table) addSession(row, slot uint32, sets []mapped, during clock.Span, wanted func(*summary.Interval) bool) {
+// addSession is addAll for one slot's intervals in a part of the page. It may pass over the marks before oldestMark: see summary.Change.
+func (t *table) addSession(row, slot uint32, sets []mapped, during clock.Span, oldestMark uint32, wanted func(*summary.Interval) bool) {
 	for _, s := range sets {
 		s.set.Watching.OfSession(slot, during, func(run *summary.Interval) {
 			if wanted(run) {
@@ -190,7 +211,7 @@ func (t *table) addSession(row, slot uint32, sets []mapped, during clock.Span, w
 		})
 	}
 	for _, s := range sets {
-		s.set.Marks.OfSession(slot, during, func(mark *summary.Interval) {
+		s.set.Marks.OfSessionSince(slot, oldestMark, during, func(mark *summary.Interval) {
 			if wanted(mark) {
 				t.mark(row, s, mark)
 			}
@@ -207,12 +228,18 @@ func (t *table) hide(row uint32) {
 // clear empties a row.
 func (t *table) clear(row uint32) {
 	t.hide(row)
-	for i := range t.bySender {
-		t.bySender[i].clear(row)
+	t.eachColumn(func(c *column) { c.clear(row) })
+}
+
+func (t *table) eachColumn(visit func(*column)) {
+	for _, columns := range t.bySender {
+		for i := range columns {
+			visit(&columns[i])
+		}
 	}
 	for i := range t.byTrack {
-		t.byTrack[i][0].clear(row)
-		t.byTrack[i][1].clear(row)
+		visit(&t.byTrack[i][0])
+		visit(&t.byTrack[i][1])
 	}
 }
 
@@ -239,14 +266,20 @@ func (t *table) read(row uint32, s *story) {
 
 // appendTrails appends a row's trails on some tracks, which are in order.
 func (t *table) appendTrails(trails []trail, row uint32, tracks []track) []trail {
+	var passed kinds // of the present sender's tracks
 	byTrack := false
 	for n, of := range tracks {
 		if n == 0 || of.sender() != tracks[n-1].sender() {
-			c := &t.bySender[of.sender()]
-			i := c.find(row)
-			trails, byTrack = c.appendTrail(trails, i, of, false), i >= 0 && c.heads[i].graded&hasTracks != 0
+			passed, byTrack = 0, false
 		}
-		if byTrack {
+		columns, kind := t.bySender[of.sender()], t.kindOf(of)
+		for i := range columns {
+			if c := &columns[i]; c.kinds&kind != 0 && c.kinds&passed == 0 {
+				at := c.find(row)
+				trails, byTrack = c.appendTrail(trails, at, of, false), byTrack || at >= 0 && c.heads[at].graded&hasTracks != 0
+			}
+		}
+		if passed |= kind; byTrack {
 			trails = t.appendOwnTrails(trails, row, of)
 		}
 	}
@@ -262,11 +295,6 @@ func (t *table) appendOwnTrails(trails []trail, row uint32, of track) []trail {
 func (t *table) bytes() int {
 	const row, tangle = 24, 768
 	n := row*cap(t.views) + tangle*len(t.several)
-	for i := range t.bySender {
-		n += t.bySender[i].bytes()
-	}
-	for i := range t.byTrack {
-		n += t.byTrack[i][0].bytes() + t.byTrack[i][1].bytes()
-	}
+	t.eachColumn(func(c *column) { n += c.bytes() })
 	return n
 }
