@@ -86,9 +86,33 @@ All 108 in the wide mix are of two rooms, in which a speaker's uplink and their 
 | The relay failed 61% of its viewers, and 74% of its panel, which is over the two thirds that convict it | Beside a sender who lost packets, a panel must pass two thirds by two standard deviations |
 | All 41 had trouble for a part of the time and none throughout, which was taken to settle that the relay worked | Such a panel settles nothing, so other rooms are read |
 
-Both were made on those rooms, and `TestAPanelsLuckBlamesNobody` holds them. Asking everybody in such doubt was no option, as every ticket on the fault would.
+Both were made on those rooms, and `TestAPanelsLuckBlamesNobody` holds them.
 With both, the two rooms have no difference. On 20 further seeds of the wide mix, from 13,350,301, one of 3,830 tickets differed, and the panel was right.
-Other shares in the rules have no such margin yet, so more rooms of this kind are likely.
+
+### One margin for all shares
+
+The rules compare dozens of shares with thresholds, and a third such room came up in the next 24 seeds. So the first of those two fixes went, for one principle.
+The tables decide twice more, with two standard deviations more and fewer hit on the relays on the stream's way. If either gives another blame, everybody is read.
+A margin in each share would have needed a change to every rule, and would ask everybody also where the share decides nothing.
+Only a relay whose lesser part is three or more, and a tenth, is drawn again. One ticket in ten has such a relay.
+
+These are 30 storms from seed 13,500,201, and 30 rooms of the wide mix from 13,500,301 with the two that were known to differ. Each ticket was decided at all three margins. Eleven runs were cut short by the clock.
+
+| margin | storms: another blame, of 12,312 | everybody is asked | wide mix: another blame, of 5,073 | everybody is asked |
+| --- | --- | --- | --- | --- |
+| none | 24 | | 26 | |
+| one deviation | 18 | 82 | 17 | 9 |
+| one and a half | 17 | 104 | 1 | 25 |
+| two, which was chosen beforehand | 19 | 128 | 1 | 25 |
+
+The wide mix now has 99.98%. **Storms have 99.85%, so the target is still missed there.** I had guessed that their differences were of this kind too, and only a fifth were.
+Those that are left come up to seven to a room, and have not been traced. The panel's was the better blame in 13 of the 19.
+
+It is dear where it applies. One storm has 97 of the 128, in doubt between a sender's uplink and their relay, and in 94 of those the panel had had everybody's blame. Wrong blames in all of a fault's tickets were judged worse than refusals.
+Reading everybody only on the relays in doubt would cost far less, but a verdict's counts would then be neither the panel's nor everybody's.
+
+One more share had no margin. A verdict waited if a tenth of the viewer's relay had yet to report, which five of a panel's 47 often have. That was about a third of the differences in the storms that I read first. It now takes two standard deviations more.
+A juror on the panel was also judged without any allowance for chance, and now is as their own ticket is.
 
 ## What it costs
 

@@ -23,6 +23,7 @@ import (
 //   - The person only watches. A sender's episodes are sought in their audience, where a panel could miss a small part.
 //   - The audience is large, in the span or in the person's part of it.
 //   - Each of the rules' comparisons finds enough witnesses in the panel. At the first that does not, they begin again with everybody.
+//   - Another draw of the panel would get the same blame. The rules see to that, and otherwise begin again too.
 //
 // Changing any of it needs a new rules.Version.
 

@@ -130,6 +130,10 @@ func (p *panelTally) count(outcome string) {
 	p.counts[outcome]++
 }
 
+func (p *panelTally) differing() int {
+	return p.counts[panelWorse] + p.counts[neitherBetter] + p.counts[panelBetter]
+}
+
 func (p *panelTally) log(rooms string) {
 	for _, outcome := range slices.Sorted(maps.Keys(p.counts)) {
 		p.t.Logf("seed %d: %5d %s: %s", p.seed, p.counts[outcome], rooms, outcome)
@@ -233,24 +237,24 @@ func TestThePanelGivesEverybodysBlameOnASample(t *testing.T) {
 	}
 	p.log("sample")
 	const leastCompared = 50
-	differing := p.counts[panelWorse] + p.counts[neitherBetter] + p.counts[panelBetter]
-	if p.counts[sameBlame] < leastCompared || differing+p.counts[everybodyAsked] > 0 {
+	if p.counts[sameBlame] < leastCompared || p.differing()+p.counts[everybodyAsked] > 0 {
 		t.Errorf("want %d or more tickets on the panel, all with everybody's blame, and got %v", leastCompared, p.counts)
 	}
 }
 
-// In both rooms a speaker's uplink fails while their relay does.
+// In each room two shared faults overlap, and the panel's luck is in all of their tickets.
 func TestAPanelsLuckBlamesNobody(t *testing.T) {
 	if testing.Short() {
-		t.Skip("it simulates 11,000 people twice")
+		t.Skip("it simulates 11,000 people three times")
 	}
 	t.Parallel()
 	for luck, seed := range map[string]uint64{
-		"the relay fails 61% of its viewers, and 74% of its panel":            13_350_101,
-		"none of its panel loses another sender for all of the uplink's time": 13_350_110,
+		"the relay fails 61% of its viewers, and 74% of its panel":                        13_350_101,
+		"none of its panel loses another sender for all of the uplink's time":             13_350_110,
+		"its panel clears the later of two relays that fail, and the whole room does not": 13_500_118,
 	} {
 		p := &panelTally{t: t, seed: seed, counts: map[string]int{}}
-		if err := p.wide(seed); err != nil || p.counts[panelWorse] > 0 || p.counts[sameBlame] == 0 {
+		if err := p.wide(seed); err != nil || p.differing() > 0 || p.counts[sameBlame] == 0 {
 			t.Errorf("where %s, the tickets compare as %v, %v", luck, p.counts, err)
 		}
 	}
