@@ -103,7 +103,19 @@ func (v *view) storedSerials(ends clock.Span) (stored []uint64, known bool) {
 	return stored, true
 }
 
-var _ window.Caching = (*view)(nil)
+// Meanwhile makes the view a window.Unlocking. A cache that is too small may drop what was made, so it does not go on for ever.
+func (v *view) Meanwhile(work func()) bool {
+	const mostPutOff = 8
+	if v.putOff == mostPutOff {
+		return false
+	}
+	v.putOff++
+	v.wanted = append(v.wanted, func() error {
+		work()
+		return nil
+	})
+	return true
+}
 
 func (c *WindowCache) get(key blockKey) *summary.Set {
 	cached, _ := c.sets.Get(wholeKey(key))

@@ -24,6 +24,7 @@ type Mixed interface {
 // MixedCaching is a Mixed lane that is a window.Caching for its panel too.
 type MixedCaching interface {
 	window.Caching
+	window.Unlocking
 	// PanelOutline is Outline for PanelWindows.
 	PanelOutline(ends clock.Span) (stored []uint64, unsealed []*summary.Set, known bool)
 }

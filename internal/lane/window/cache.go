@@ -23,6 +23,12 @@ type Caching interface {
 	Outline(ends clock.Span) (stored []uint64, unsealed []*summary.Set, known bool)
 }
 
+// Unlocking is a Lane that is read under a lock, for which new reports wait.
+type Unlocking interface {
+	// Meanwhile reports whether the lane will do some work outside the lock, and then throw away the answer and ask again.
+	Meanwhile(work func()) bool
+}
+
 // ScanCache has the rasters of the times that tickets keep asking about.
 //
 // A raster knows which sets it was made of and how far it has read them, and each probe checks that against the sets that
@@ -57,8 +63,10 @@ type place struct {
 	// tried says that a raster has been begun here before.
 	filled, tried atomic.Bool
 
-	mu      sync.Mutex
-	raster  *raster
+	mu     sync.Mutex
+	raster *raster
+	// making, if set, ends when the raster is there. Whoever calls it first does the work.
+	making  func()
 	vetting *keptVetting
 	bytes   int
 }
@@ -152,7 +160,7 @@ func (m *ScanCache) plan(a *asking, lane Caching) {
 		if known {
 			h := holdings{serials: stored}
 			h.add(unsealed, page.reads())
-			a.askRaster(&h, nil)
+			a.askRaster(lane, &h, nil)
 		}
 	}
 	if a.done {
@@ -185,7 +193,7 @@ func (m *ScanCache) finish(a *asking, lane Caching, sets []*summary.Set) {
 	if a.paged {
 		h := holdings{whole: true}
 		h.add(sets, a.place.key.page.reads())
-		a.askRaster(&h, shared)
+		a.askRaster(lane, &h, shared)
 	}
 	if !a.done && a.moment == nil {
 		a.scan(sets, &shared.relayNames)
@@ -194,12 +202,23 @@ func (m *ScanCache) finish(a *asking, lane Caching, sets []*summary.Set) {
 
 // askRaster answers from a raster if it can. A probe that tells apart tracks that one has joined moves on to one that has not.
 // A raster is made only if the holdings are whole, and then needs the room.
-func (a *asking) askRaster(h *holdings, shared *room) {
-	for apart := a.place.ask(a, h, shared); apart != 0; apart = a.place.ask(a, h, shared) {
-		a.place.queries.Add(1)
-		key := a.place.key
-		key.apart |= apart
-		a.place = a.place.cache.placeOf(key)
+func (a *asking) askRaster(lane Caching, h *holdings, shared *room) {
+	unlocking, hasLock := lane.(Unlocking)
+	for {
+		switch apart, making := a.place.ask(a, h, shared); {
+		case making != nil && hasLock && unlocking.Meanwhile(making):
+			a.done = true
+			return
+		case making != nil:
+			making()
+		case apart != 0:
+			a.place.queries.Add(1)
+			key := a.place.key
+			key.apart |= apart
+			a.place = a.place.cache.placeOf(key)
+		default:
+			return
+		}
 	}
 }
 
@@ -213,33 +232,54 @@ func countQuery(all []asking) {
 	}
 }
 
-func (at *place) ask(a *asking, h *holdings, shared *room) (apart senderSet) {
+// ask may return what must be called before the place is asked again.
+func (at *place) ask(a *asking, h *holdings, shared *room) (apart senderSet, making func()) {
 	if len(h.serials) == 0 {
-		return 0
+		return 0, nil
 	}
 	at.mu.Lock()
 	defer at.mu.Unlock()
+	if at.making != nil {
+		return 0, at.making
+	}
 	// After a panic it is not put back.
 	x, state := at.raster, spent
 	at.raster = nil
 	if x != nil {
 		state, apart = x.ask(a, h)
 	}
-	if state == spent && h.whole && at.queries.Load() >= queriesForRaster {
-		at.queries.Store(0)
-		at.tried.Store(true)
-		shared.stormUntil.Store(at.cache.now.Load() + stormMs)
-		x = newRaster(at.key.page, at.key.apart, &shared.relayNames, a.roster, h, at.cache.keptBytes)
-		if x != nil {
-			state, apart = x.ask(a, h)
-		}
-	}
 	if state == spent {
 		x = nil
 	}
 	at.hold(x)
 	a.done = state == ready && apart == 0
-	return apart
+	if state == spent && h.whole && at.queries.Load() >= queriesForRaster {
+		at.begin(a.roster, h, shared)
+	}
+	return apart, at.making
+}
+
+// begin does as much of making a raster as needs the lane. It needs the lock.
+func (at *place) begin(r *roster.Roster, h *holdings, shared *room) {
+	at.queries.Store(0)
+	at.tried.Store(true)
+	shared.stormUntil.Store(at.cache.now.Load() + stormMs)
+	x, fill := newRaster(at.key.page, at.key.apart, &shared.relayNames, r, h, at.cache.keptBytes)
+	if x == nil {
+		return
+	}
+	at.filled.Store(true)
+	at.making = sync.OnceFunc(func() {
+		var made *raster // stays nil after a panic
+		defer func() {
+			at.mu.Lock()
+			defer at.mu.Unlock()
+			at.making = nil
+			at.hold(made)
+		}()
+		fill()
+		made = x
+	})
 }
 
 // hold needs the lock.

@@ -394,3 +394,80 @@ func FuzzProbeAnswer(f *testing.F) {
 		}
 	})
 }
+
+// unlockingLane keeps the work that it is given.
+type unlockingLane struct {
+	*cachingLane
+	work []func()
+}
+
+func (l *unlockingLane) Meanwhile(work func()) bool {
+	l.work = append(l.work, work)
+	return true
+}
+
+// Reports arrive and are sealed while a raster is being made. The race detector sees whether that reads the lane.
+func TestARasterIsMadeOutsideTheLock(t *testing.T) {
+	for seed := range uint64(12) {
+		dice, cache := rand.New(rand.NewPCG(seed, 11)), NewScanCache(4<<20)
+		cache.leastSessions = 0
+		live, p, batches := testLane{sets: []*summary.Set{keptSet()}}, randomQuery(dice).Probes[0], arrivingBatches(dice, seed%2 == 0)
+		save := func(batches [][]entry) {
+			for _, e := range slices.Concat(batches...) {
+				live.add(t, 0, &e)
+			}
+		}
+		ask := func() (*ProbeAnswer, []func()) {
+			lane := &unlockingLane{cachingLane: &cachingLane{inMemory: inMemory{&live.roster, live.sets}, cache: cache}}
+			a, _ := AskSessions(&Query{Probes: []Probe{p}}, lane, nil, func() error { return nil })
+			return &a.Probes[0], lane.work
+		}
+		p.Streams = nil // so that one raster serves
+		save(batches[:len(batches)/2])
+		for range queriesForRaster {
+			ask()
+		}
+		_, first := ask()
+		_, second := ask()
+		if len(first) != 1 || len(second) != 1 {
+			t.Fatalf("seed %d: two questions put off %d and %d pieces of work", seed, len(first), len(second))
+		}
+		var makers sync.WaitGroup
+		makers.Go(first[0])
+		makers.Go(second[0])
+		save(batches[len(batches)/2:])
+		makers.Wait()
+		if seed%3 == 0 {
+			live.sets[0] = sealed(t, live.sets[0])
+			live.sets[0].KeepAs(1)
+		}
+		got, more := ask()
+		if want := plainAnswer(&p, &live.roster, live.sets); len(more) > 0 || !sameAnswers(want, got) {
+			t.Errorf("seed %d: it put off %d more (-plain +raster):\n%s", seed, len(more), cmp.Diff(want, got, equalAnswers))
+		}
+	}
+}
+
+// Each session reports on other seconds and takes in other senders, so they have more patterns and fates than a count has numbers for.
+func TestACountOfSessionsWhoAllDiffer(t *testing.T) {
+	dice := rand.New(rand.NewPCG(3, 12))
+	var entries []entry
+	for session := range 1500 {
+		other := Stream{From: fmt.Sprint("sender", session%(2*mostCalmFates)), Track: "mic", Kind: report.Audio}
+		for second := range 14 {
+			r := report.Report{Dur: report.N(1000), Relay: "abc"[session%3:][:1], Received: []report.Received{received(hostMic, 300*int64(dice.IntN(2)))}}
+			if session > 1000 {
+				r.Received = append(r.Received, received(other, 0))
+			}
+			if dice.IntN(4) > 0 {
+				entries = append(entries, entry{fmt.Sprint(session), clock.Placement{End: epoch + int64(20_000+second*1000+session%1000), Err: 20}, r})
+			}
+		}
+	}
+	lane, p := laneOf(t, entries), probeOf(clock.Span{From: epoch + 21_000, To: epoch + 33_000})
+	for _, p.Slack = range []int{0, 2} {
+		if want, got := plainAnswer(&p, &lane.roster, lane.sets), p.scan(&lane.roster, lane.sets); !sameAnswers(want, got) {
+			t.Errorf("with a slack of %d (-plain +scan):\n%s", p.Slack, cmp.Diff(want, got, equalAnswers))
+		}
+	}
+}

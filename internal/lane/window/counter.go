@@ -16,6 +16,7 @@ type counter struct {
 	table *table
 	// first is the table's tick at which the ruler begins.
 	first  uint
+	ruler  cutter
 	hashes [][2]uint64
 	sum    *partial
 	// decisive is the ticks on which the finding of a session with no sign depends.
@@ -23,6 +24,9 @@ type counter struct {
 
 	// By row, present is when a session reported, or nothing if its trails are not to be counted.
 	present []Ticks
+	// seats is by row too. Patterns has the first few hundred ways in which sessions were present on the decisive ticks.
+	seats    []seat
+	patterns []Ticks
 	// losses is by row too, and losing has the rows for which it is not zero.
 	losses []loss
 	losing rowSet
@@ -30,13 +34,31 @@ type counter struct {
 	moves []moves
 	tolls []toll
 	calm  [1 << calmBits]calmFinding
-	// grave is memory for what countStrays returns.
-	grave [256]uint8
+	// calmShares counts the first pass's sessions by the place of their fate in calmFates, and then by relay.
+	calmFates  []uint32
+	calmShares []int32
+	signs
 	// places has, by a hash of a relay and a fate, the index of their share. It is only a guess, so it is never cleared.
 	places [1 << placeBits]uint32
 }
 
-const calmBits, placeBits = 8, 12
+const (
+	calmBits, placeBits = 8, 12
+	// mostCalmFates is far more than a crowd has. Where everybody takes in others, the rest are judged alone.
+	mostCalmFates = 64
+	// unlearnt is the subscription of no row.
+	unlearnt = ^uint32(1)
+)
+
+// seat is a row's relay and, below it, the number of its pattern.
+type seat uint32
+
+// oddPattern stands for all that have no number.
+const oddPattern = 255
+
+func (s seat) relay() uint32 { return uint32(s >> 8) }
+
+func (s seat) pattern() uint8 { return uint8(s) }
 
 // loss is when a session was losing the probe's streams, and when sharply placed reports say so of a sender on whom it was affected.
 type loss struct{ hit, onset Ticks }
@@ -51,10 +73,13 @@ type toll struct {
 
 // calmFinding is how all those fared who had one subscription, reported on the same ticks and had no sign.
 type calmFinding struct {
-	reported           Ticks
-	subscription, fate uint32
+	reported     Ticks
+	subscription uint32
+	// firstShare is where their fate's calmShares begin.
+	firstShare uint32
 	// compared has all bits set if they are witnesses.
 	compared uint64
+	pattern  seat
 }
 
 // moves is how many more sessions on one relay cast each vote on a sender than the first pass has counted.
@@ -74,14 +99,16 @@ var spareCounters = sync.Pool{New: func() any { return new(counter) }}
 func (j *judge) countAll(t *table, hashes [][2]uint64, sum *partial) {
 	c := spareCounters.Get().(*counter)
 	c.judge, c.table, c.first, c.hashes, c.sum = j, t, uint(t.tick(j.Ruler.Span.From)), hashes, sum
+	c.ruler = cutterOf(c.first, j.whole)
 	c.decisive = j.around | j.Core | j.Opening | j.Roll
 	rows, relays := len(t.views), len(t.relays.list())
 	c.present, c.losses, c.losing = slices.Grow(c.present[:0], rows)[:rows], lengthened(c.losses, rows), c.losing[:0].forRows(rows)
+	c.seats = slices.Grow(c.seats[:0], rows)[:rows]
 	// A row with no view counts nobody, but on relay 0.
 	c.moves, c.tolls = lengthened(c.moves, max(1, relays)), lengthened(c.tolls, relays)
 	sum.compared, sum.affected = sum.compared.forRows(rows), sum.affected.forRows(rows)
 
-	c.countAsCalm()
+	c.countAsCalm(max(1, relays))
 	if j.Roll == 0 { // a roll call reads no signs
 		for i := range j.tracks {
 			if sender := j.tracks[i].sender(); j.firstTracks[sender] == &j.tracks[i] {
@@ -106,178 +133,95 @@ func (c *counter) share(relay, fate uint32) *int32 {
 }
 
 // countAsCalm is the first pass. It counts a session that sends, or that had several views, once and for all.
-func (c *counter) countAsCalm() {
-	clear(c.calm[:])
+func (c *counter) countAsCalm(relays int) {
+	for i := range c.calm {
+		c.calm[i] = calmFinding{subscription: unlearnt}
+	}
+	c.calmFates, c.calmShares, c.patterns = c.calmFates[:0], c.calmShares[:0], append(c.patterns[:0], 0)
+	for row := c.countKnownCalm(0); row < len(c.present); row = c.countKnownCalm(row) {
+		if counted := c.countOrLearn(uint32(row), relays); counted {
+			row++
+		}
+	}
+	for i, fate := range c.calmFates {
+		for relay, n := range c.calmShares[i*relays:][:relays] {
+			if n != 0 && !c.sum.fates[fate].empty() {
+				*c.share(uint32(relay), fate) += n
+			}
+		}
+	}
+}
+
+func (c *counter) calmFindingOf(reported Ticks, subscription uint32) *calmFinding {
+	const odd = 0x9e3779b97f4a7c15
+	return &c.calm[(reported+Ticks(subscription))*odd>>(64-calmBits)]
+}
+
+// countKnownCalm counts the rows from one on, and stops at the first whose calm finding is not known.
+func (c *counter) countKnownCalm(row int) (stop int) {
 	views := c.table.views
 	reports, present, hashes := c.table.reported[:len(views)], c.present[:len(views)], c.hashes[:len(views)]
-	first, whole, decisive := c.first, c.whole, c.decisive
-	for start := 0; start < len(views); start += 64 {
-		var compared, sum0, sum1 uint64
-		for row := start; row < min(start+64, len(views)); row++ {
-			const odd = 0x9e3779b97f4a7c15
-			v, reported := views[row], reports[row].from(first)&whole
-			present[row] = reported
-			calm := &c.calm[(reported&decisive+Ticks(v.subscription))*odd>>(64-calmBits)]
-			if calm.reported != reported&decisive || calm.subscription != v.subscription {
-				if counted := c.countOrLearn(uint32(row), calm); counted {
-					continue
-				}
-			}
-			if v.subscription == 0 {
-				continue
-			}
-			*c.share(v.relay, calm.fate)++
-			compared |= calm.compared & 1 << (row % 64)
-			sum0, sum1 = sum0+hashes[row][0]&calm.compared, sum1+hashes[row][1]&calm.compared
+	seats := c.seats[:len(views)]
+	ruler, decisive, shares, compared := c.ruler, c.decisive, c.calmShares, c.sum.compared
+	var sum0, sum1 uint64
+	for ; uint(row) < uint(len(views)); row++ {
+		v, reported := views[row], ruler.cut(&reports[row])
+		present[row] = reported
+		calm := c.calmFindingOf(reported&decisive, v.subscription)
+		if calm.reported != reported&decisive || calm.subscription != v.subscription {
+			break
 		}
-		c.sum.compared[start/64] |= compared
-		c.sum.sum.Add([2]uint64{sum0, sum1}, false) // the spared add up linearly
+		seats[row] = seat(v.relay<<8) | calm.pattern
+		shares[calm.firstShare+v.relay]++
+		compared[row>>6] |= calm.compared & 1 << (row & 63)
+		sum0, sum1 = sum0+hashes[row][0]&calm.compared, sum1+hashes[row][1]&calm.compared
 	}
+	c.sum.sum.Add([2]uint64{sum0, sum1}, false) // the spared add up linearly
+	return row
 }
 
 // countOrLearn counts a session that must be judged alone, and for any other finds out how it would have fared with no sign.
-func (c *counter) countOrLearn(row uint32, calm *calmFinding) (counted bool) {
+func (c *counter) countOrLearn(row uint32, relays int) (counted bool) {
 	t, v := c.table, c.table.views[row]
 	var found finding
-	if v == severalViews || t.subscriptions[v.subscription].sends {
-		c.judgeRow(t, row, &found)
-		if found.status != absent {
-			*c.share(found.relay, c.sum.fateOf(found.standing, c.casts, &c.fates))++
-			c.tolls[found.relay].edges.addEdges(found.hit, 1)
-			c.sum.addStanding(&found, row, c.hashes[row], 1)
-			c.sum.setStatus(row, found.status)
+	if v != severalViews && !t.subscriptions[v.subscription].sends {
+		c.judge.judge(&story{view: v, reported: t.reported[row]}, c.first, &found)
+		if at, fits := c.calmFateOf(found.standing, relays); fits {
+			reported := c.present[row] & c.decisive
+			*c.calmFindingOf(reported, v.subscription) = calmFinding{reported, v.subscription, uint32(at * relays), -uint64(bit(found.status >= spared)), c.patternOf(reported)}
+			return false
 		}
-		c.present[row] = 0
-		return true
 	}
-	c.judge.judge(&story{view: v, reported: t.reported[row]}, c.first, &found)
-	*calm = calmFinding{
-		reported: c.present[row] & c.decisive, subscription: v.subscription,
-		fate: c.sum.fateOf(found.standing, c.casts, &c.fates), compared: -uint64(bit(found.status >= spared)),
+	c.judgeRow(t, row, &found)
+	if found.status != absent {
+		*c.share(found.relay, c.sum.fateOf(found.standing, c.casts, &c.fates))++
+		c.tolls[found.relay].edges.addEdges(found.hit, 1)
+		c.sum.addStanding(&found, row, c.hashes[row], 1)
+		c.sum.setStatus(row, found.status)
 	}
-	return false
+	c.present[row], c.seats[row] = 0, 0
+	return true
 }
 
-// countSigns is the second pass, for the sender of a track. If they are joined, the probe treats all their tracks as it does that one.
-func (c *counter) countSigns(of watchedTrack, column *column, relays int) {
-	if len(column.heads) == 0 {
-		return
+func (c *counter) patternOf(reported Ticks) seat {
+	if at := slices.Index(c.patterns, reported); at >= 0 {
+		return seat(at)
 	}
-	column.keepInOrder()
-	of.ticks = c.whole
-	ch, views := c.selectorOf([]watchedTrack{of}, c.whole), c.table.views
-	for start := 0; start < len(column.heads); start += len(c.grave) {
-		heads := column.heads[start:min(start+len(c.grave), len(column.heads))]
-		c.countTrails(&ch, column, start, c.countStrays(&ch, heads))
+	if len(c.patterns) == oddPattern {
+		return oddPattern
 	}
-	// A client may invent any number of senders and of relays, so the cost must not be their product.
-	if len(column.heads) >= relays {
-		for relay := range uint32(relays) {
-			c.takeMoves(relay, ch.sender)
-		}
-		return
-	}
-	for i := range column.heads {
-		c.takeMoves(views[column.heads[i].row].relay, ch.sender)
-	}
+	c.patterns = append(c.patterns, reported)
+	return seat(len(c.patterns) - 1)
 }
 
-// countStrays counts those who have only lost a packet now and then, as nearly all with a sign have. It returns
-// the indexes of the others whose signs may matter. Who is which follows no pattern, so it has no branch on that.
-func (c *counter) countStrays(ch *selector, heads []head) (grave []uint8) {
-	first, slack, core, decisive, steady := c.first, c.Slack, c.Core, c.decisive, ch.steady
-	present, views := c.present, c.table.views
-	// Of a lost sender, heavy signs count at any time. All others do only if they are near the core.
-	matters := [2]Ticks{c.around, c.around | -Ticks(bit(ch.lost))}
-	shown, n := bit(steady.traits&wouldShow != 0), 0
-	for i := range heads {
-		h := &heads[i]
-		counted := steady.watched & present[h.row]
-		touched := h.touched.from(first) & counted
-		near := (touched.widen(slack) & counted & core).Len()
-		stray := bit((counted^steady.watched)&decisive|Ticks(h.graded) == 0) & bit(near < steady.need)
-		c.moves[views[h.row].relay][strayMove] += int32(stray & shown & bit(near > 0))
-		c.grave[uint8(n)] = uint8(i)
-		n += int(bit(touched&matters[bit(h.graded != 0)%2]|Ticks(h.graded&hasTracks) != 0) &^ stray)
+// calmFateOf returns the place of the latest finding among the calmFates, unless there is no room for it.
+func (c *counter) calmFateOf(s standing, relays int) (at int, fits bool) {
+	fate := c.sum.fateOf(s, c.casts, &c.fates)
+	if at = slices.Index(c.calmFates, fate); at >= 0 || len(c.calmFates) == mostCalmFates {
+		return at, at >= 0
 	}
-	return c.grave[:n]
-}
-
-// countTrails corrects the votes of the sessions that have some of a column's trails, by their indexes from start.
-func (c *counter) countTrails(ch *selector, column *column, start int, indexes []uint8) {
-	heads, first := column.heads[start:], c.first
-	var spare grades
-	for _, i := range indexes {
-		h := &heads[i]
-		moves, counted := &c.moves[c.table.views[h.row].relay], ch.steady.watched&c.present[h.row]
-		if h.graded&hasTracks != 0 {
-			c.countByTrack(h.row, ch.sender, column, start+int(i), moves)
-			continue
-		}
-		saw := ch.steady
-		if (counted^saw.watched)&c.decisive != 0 {
-			saw = c.sightOf(counted, ch.unsent)
-		}
-		g := column.gradesOf(h, &spare)
-		heavy, sharp := g.heavy.from(first)&counted, g.sharp.from(first)&counted
-		class, v := c.classify(saw, h.touched.from(first)&counted, heavy, sharp, g.starved.from(first)&counted)
-		if class == unseen {
-			continue
-		}
-		moves[(int(class)+starvedMove*int(v>>starvedCounter&1))%len(moves)]++
-		moves[Clean] -= int32(bit(saw.traits&wouldShow != 0))
-		if ch.lost {
-			c.noteLoss(h.row, class, heavy, sharp)
-		}
-	}
-}
-
-// countByTrack corrects a session's vote on a sender on whose tracks it has trails of their own. Its joined trail is at an index.
-func (c *counter) countByTrack(row, sender uint32, column *column, joined int, moves *moves) {
-	if c.present[row]&c.Core == 0 {
-		return
-	}
-	selectors := c.selectorsFor(c.table.views[row].subscription)
-	i, takenIn := slices.BinarySearchFunc(selectors, sender, func(ch selector, sender uint32) int { return int(ch.sender) - int(sender) })
-	if !takenIn || len(selectors[i].tracks) == 0 {
-		return
-	}
-	ch := &selectors[i]
-	trails := column.appendTrail(c.story.trails[:0], joined, ch.tracks[0].track, false)
-	for i := range ch.tracks {
-		trails = c.table.appendOwnTrails(trails, row, ch.tracks[i].track)
-	}
-	c.story.trails = trails
-	var t traces
-	ch.join(trails, c.first, c.present[row], &t)
-	moves[Clean] -= int32(bit(c.sightFor(ch, ch.steady.watched&c.present[row]).traits&wouldShow != 0))
-	class, v := c.voteOn(ch, &t)
-	if v != 0 {
-		moves.add(v, 1)
-	}
-	if ch.lost && class != unseen {
-		c.noteLoss(row, class, t.heavy, t.sharp)
-	}
-}
-
-func (c *counter) noteLoss(row uint32, class Class, heavy, sharp Ticks) {
-	struck, l := bit(class >= Later), &c.losses[row]
-	l.hit, l.onset = l.hit|heavy, l.onset|sharp&-Ticks(struck)
-	c.losing[row/64] |= uint64(bit(heavy != 0)) << (row % 64)
-	c.sum.affected[row/64] |= uint64(struck) << (row % 64)
-}
-
-// takeMoves adds a relay's moves to the sum, each as a fate of one vote.
-func (c *counter) takeMoves(relay, sender uint32) {
-	m := &c.moves[relay]
-	m[Partly], m[Clean], m[strayMove] = m[Partly]+m[strayMove], m[Clean]-m[strayMove], 0
-	for move, n := range m {
-		if n != 0 {
-			v := vote(1)<<(move%starvedMove) | vote(move/starvedMove)<<starvedCounter
-			*c.share(relay, c.sum.fateOf(standing{status: leftOut}, []cast{castOf(sender, v)}, &c.fates)) += n
-		}
-	}
-	*m = moves{}
+	c.calmFates, c.calmShares = append(c.calmFates, fate), lengthened(c.calmShares, len(c.calmShares)+relays)
+	return len(c.calmFates) - 1, true
 }
 
 // countLosses is the third pass.

@@ -251,6 +251,11 @@ func (j *judge) joinStints(a *attendance, stints []stint, first uint) {
 	default:
 		a.relay, a.stay, a.moved = j.locate(j.presences)
 	}
+	// Whoever has only moved to another relay took in the same throughout.
+	if only := j.presences[0].subscription; !slices.ContainsFunc(j.presences, func(p presence) bool { return p.subscription != only }) {
+		a.selectors, a.sends = j.selectorsFor(only), j.legend.subscriptions[only].sends
+		return
+	}
 	m := &j.passing
 	m.reset()
 	for _, s := range j.presences {

@@ -46,20 +46,23 @@ type source struct {
 }
 
 // newRaster returns nil if the sets name too much. The holdings must be whole. Its counts may take keptBytes.
-func newRaster(p page, apart senderSet, relays *relayNames, r *roster.Roster, h *holdings, keptBytes int) *raster {
-	x := &raster{apart: apart, kept: keptCounts{limit: keptBytes}}
+// The raster is of no use until fill has been called, which reads nothing that the lane may change.
+func newRaster(p page, apart senderSet, relays *relayNames, r *roster.Roster, h *holdings, keptBytes int) (x *raster, fill func()) {
+	x = &raster{apart: apart, kept: keptCounts{limit: keptBytes}}
 	x.reset(newLegend(relays), p)
 	sets, fits := x.mapAll(h.all())
 	if !fits {
-		return nil
+		return nil, nil
 	}
 	for _, s := range sets[:len(h.kept)] {
 		x.follow(s)
 	}
 	x.admit(r)
-	x.addAll(sets, x.noteAlone, new(trackLimit))
 	x.passing = x.appendPassing(nil, h.passing)
-	return x
+	for i := range sets {
+		sets[i].set = sets[i].set.Excerpt(p.covers)
+	}
+	return x, func() { x.addAll(sets, x.noteAlone, new(trackLimit)) }
 }
 
 // follow adds a set to the sources. What it says now must be in the rows, or be noted as stale.
