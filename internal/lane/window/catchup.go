@@ -232,6 +232,11 @@ func (x *raster) refresh(h *holdings, sets []mapped, harmless uint8) readiness {
 	var all []mapped
 	state := ready
 	slots := x.staleRows(harmless)
+	var edits [pageLength / logTicks]int
+	for _, slot := range slots {
+		edits[(pageLength-int(x.stale[slot]))/logTicks]++
+	}
+	x.kept.expect(&edits)
 	for i, slot := range slots {
 		const together = 32
 		if i%together == 0 {

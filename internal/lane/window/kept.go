@@ -66,6 +66,16 @@ type keptCount struct {
 	bytes     int
 }
 
+// expect is told how many edits are about to go to each log. One that could not hold them is given up, and costs nothing.
+func (ks *keptCounts) expect(edits *[pageLength / logTicks]int) {
+	for i, n := range edits {
+		if n > mostEdits {
+			ks.edits++
+			ks.logs[i].lacksBefore = ks.edits
+		}
+	}
+}
+
 // noteEdit must come before a row changes.
 func (ks *keptCounts) noteEdit(t *table, slot uint32, tick int) {
 	log := &ks.logs[tick/logTicks]
@@ -76,7 +86,7 @@ func (ks *keptCounts) noteEdit(t *table, slot uint32, tick int) {
 		log.latest = append(log.latest, edit{number: -1})
 	}
 	e := &log.latest[log.logged%mostEdits]
-	log.logged, log.lacksBefore = log.logged+1, e.number+1
+	log.logged, log.lacksBefore = log.logged+1, max(log.lacksBefore, e.number+1)
 	e.number, e.tick, e.slot = ks.edits, tick, slot
 	t.read(slot, &e.was)
 	ks.edits++
