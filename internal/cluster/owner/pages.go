@@ -19,6 +19,8 @@ const (
 	openLife = 4 * time.Second
 	// From refreshAfter on, one ticket gathers a page again while the others still read it. Or else they would all do so at once.
 	refreshAfter = 3 * time.Second
+	// A chronic fault's incident opens a minute or more after its start. While it is provisional, its pools may be chronicLife old.
+	chronicLife = 10 * time.Second
 )
 
 type pageKey struct {
@@ -102,12 +104,12 @@ func (r *reading) kept(want relayvote.Want, first int64) *page {
 	if r.incident { // It reads the tickets' pages too, and first, as a storm keeps those fresh.
 		ofTickets := keys[0]
 		ofTickets.incident = false
-		if p, found := r.pages.Get(ofTickets); found && p.serves(ofTickets, want) && r.withoutRenewing().accepts(p, lastIn(want, first)) {
+		if p, found := r.pages.Get(ofTickets); found && serves(ofTickets, p.apart, want) && r.withoutRenewing().accepts(p, lastIn(want, first)) {
 			return p
 		}
 	}
 	for _, key := range keys {
-		if p, found := r.pages.Get(key); found && p.serves(key, want) && r.accepts(p, lastIn(want, first)) {
+		if p, found := r.pages.Get(key); found && serves(key, p.apart, want) && r.accepts(p, lastIn(want, first)) {
 			return p
 		}
 	}
@@ -119,15 +121,17 @@ func lastIn(want relayvote.Want, first int64) int64 {
 	return min(want.Seconds.Next, first+pageSeconds) - 1
 }
 
-// serves reports whether a page has the total of the relay that a want is about.
-func (p *page) serves(key pageKey, want relayvote.Want) bool {
-	return !key.pooled || p.apart.Has(relayvote.TotalID(want.About))
+// serves reports whether a page that keeps some groups apart has the total of the relay that a want is about.
+func serves(key pageKey, apart *relayvote.Groups, want relayvote.Want) bool {
+	return !key.pooled || apart.Has(relayvote.TotalID(want.About))
 }
 
 // accepts reports whether a page will do up to a second.
 func (r *reading) accepts(p *page, last int64) bool {
 	switch age := r.at.Sub(p.at); {
 	case p.stamp == r.board.Stamp(p.first) && relayvote.Settled(last, p.watermark):
+		return true
+	case r.incident && !r.exact && p.apart != nil && p.gap == nil && age < chronicLife:
 		return true
 	case r.exact || age > openLife:
 		return false
@@ -160,7 +164,7 @@ func (r *reading) takeKept(votes *query.Votes, evidence *relayvote.Evidence, wan
 // split cuts what has been gathered into pages. It adds up each room's tallies, and so the totals of all shards.
 func (r *reading) split(seconds relayvote.Seconds, evidence *relayvote.Evidence, of *Gathered) (pages []*page) {
 	for first := seconds.First; first < seconds.Next; first += pageSeconds {
-		p := &page{first: first, apart: r.apart, watermark: evidence.Watermark, expired: of.Expired, stamp: r.board.Stamp(first)}
+		p := &page{first: first, watermark: evidence.Watermark, expired: of.Expired, stamp: r.board.Stamp(first)}
 		if !of.OnlySettled {
 			p.at = r.at
 		}
