@@ -79,6 +79,14 @@ func (c *checker) replays() error {
 	rooms.SetLimit(4)
 	for _, r := range c.rooms {
 		rooms.Go(func() error {
+			return c.everybody(r, func(e *record.Event, fault string) {
+				holding.Lock()
+				defer holding.Unlock()
+				c.hold(SameAsOffline, fault == "", e, "%+v %s", e.Question, fault)
+				c.Counts["counts of everybody held against a replay"]++
+			})
+		})
+		rooms.Go(func() error {
 			return c.replay(r, func(e *record.Event, fault string) {
 				holding.Lock()
 				defer holding.Unlock()

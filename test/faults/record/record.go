@@ -220,6 +220,11 @@ type Verdict struct {
 		Expected        int `json:"expected"`
 		MissingSessions int `json:"missing_sessions"`
 	} `json:"coverage"`
+	Everybody struct {
+		Affected int    `json:"affected"`
+		Compared int    `json:"compared"`
+		Status   string `json:"status"`
+	} `json:"everybody,omitzero"`
 	Reading Question `json:"reading,omitzero"`
 	Waiting struct {
 		Relays []string `json:"relays,omitzero"`
