@@ -109,6 +109,8 @@ The wide mix now has 99.98%. **Storms have 99.85%, so the target is still missed
 Those that are left come up to seven to a room, and have not been traced. The panel's was the better blame in 13 of the 19.
 
 It is dear where it applies. One storm has 97 of the 128, in doubt between a sender's uplink and their relay, and in 94 of those the panel had had everybody's blame. Wrong blames in all of a fault's tickets were judged worse than refusals.
+Seven more storms, from seed 13,500,401, had another such room: 129 of their 136 tickets that asked everybody. Five of their 3,582 tickets differed, and the panel was `inconclusive` in each.
+The two further draws took 3.3% of those tickets' CPU, or 0.27 ms each, beside what reading everybody costs. No storm with a panel of the real size has been graded yet; `-panel-rooms large` has one.
 Reading everybody only on the relays in doubt would cost far less, but a verdict's counts would then be neither the panel's nor everybody's.
 
 One more share had no margin. A verdict waited if a tenth of the viewer's relay had yet to report, which five of a panel's 47 often have. That was about a third of the differences in the storms that I read first. It now takes two standard deviations more.
@@ -143,7 +145,8 @@ So a mixed lane's panel now has a roster of its own, and to the rest of the code
 ## Under faults
 
 `go run ./test/faults --panel` builds the cluster with a threshold of 1,000, so that the harness's keynotes have a panel. With seed 611 and nine faults, 2,228 verdicts rested on one, and no digest differed from `diagnose`.
-It has not had a round of every fault, and it does not check `everybody`.
+Seeds 6101 and 6102 then had 20 kinds of fault, with nothing timed and 3,815 verdicts on a panel, and again no digest differed. The first stopped early, as [a removal that took effect](../docs/known-issues.md#without-such-a-test) was answered with 404.
+The checker also holds each settled count of `everybody` against the clients' own reports. It passed, but each run had only four such counts. There has still been no round of every fault.
 
 ## Not done
 
