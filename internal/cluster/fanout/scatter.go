@@ -33,7 +33,7 @@ func scatter[Reply, Q any](ctx context.Context, r *Router, shards int, method st
 	quorum := r.readQuorum(ctx, all)
 	// A shard's first answer is passed on at once, so that one that is out of reach holds up none that shares its nodes.
 	answered := make([]sync.Once, shards)
-	s := spread[uint32, struct{}]{router: r, order: quorum.order(), need: quorum.need, merge: func(_, _ *struct{}) {}}
+	s := spread[uint32, struct{}]{router: r, order: quorum.order(), need: quorum.need, merge: func(_, _ *struct{}) {}, loyal: readsAllRooms(question)}
 	s.call = func(ctx context.Context, addr string, shards []uint32) (*struct{}, error) {
 		request := scatterRequest[Q]{Question: question, After: s.needs(shards)}
 		got, err := rpc.Ask[map[uint32]*Reply](ctx, r.peers, addr, method, r.address(request))

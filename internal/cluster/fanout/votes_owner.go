@@ -153,6 +153,7 @@ func (r *Router) askOwner(ctx context.Context, id uint32, q *query.VotesQuestion
 		return nil, err
 	}
 	s := spread[uint32, ownedVotes]{router: r, order: quorum.order(), need: quorum.need, probes: gatherProbes}
+	s.loyal = slices.ContainsFunc(q.Wants, addsUpAllRooms) // A second copy would gather them too, for pages of its own.
 	question := ownerQuestion{*q, r.handedMarks(ctx)}
 	s.call = func(ctx context.Context, addr string, _ []uint32) (*ownedVotes, error) {
 		return rpc.Ask[ownedVotes](ctx, r.peers, addr, ownedVotesMethod, r.address(shardRequest[ownerQuestion]{id, quorum.index(id), question}))

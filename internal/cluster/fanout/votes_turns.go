@@ -31,6 +31,18 @@ func shardsVotes(ctx context.Context, replica *shard.Shard, q *shard.VotesQuesti
 	return replica.Votes(q)
 }
 
+// readsAllRooms reports whether a question to every shard takes a large cluster longer than a hedge waits.
+// A second copy would only do the same work again, and without what the first has kept of it.
+func readsAllRooms(question any) bool {
+	switch q := question.(type) {
+	case shard.VotesQuestion:
+		return slices.ContainsFunc(q.Wants, addsUpAllRooms)
+	case cohort.Question:
+		return true
+	}
+	return false
+}
+
 func addsUpAllRooms(want relayvote.Want) bool {
 	return want.Relay == relayvote.AllRelays && want.Seconds.Len() > 0
 }
