@@ -32,7 +32,7 @@ Their figures cannot be measured again on the very same code.
 - [other-rooms](other-rooms.md): A small room's ticket uses the evidence of other rooms on its relay. *Partly superseded by [owners-of-votes](owners-of-votes.md).*
 - [echo](echo.md): A control reads the timing of the trouble on other relays. *Superseded by [weighing-causes](weighing-causes.md).*
 - [controls](controls.md): A control tells a provider's fault from a relay's. *Partly superseded by [weighing-causes](weighing-causes.md), [timing](timing.md), [cohorts](cohorts.md) and [owners-of-votes](owners-of-votes.md).*
-- [kept-totals](kept-totals.md): What the totals of all relays cost at the peak, and who asks for them.
+- [kept-totals](kept-totals.md): What the totals of all relays and the searches for cohorts cost at the peak: pools, digests, and work that fed an overload.
 - [cohorts](cohorts.md): Tags show which provider, release or country shared a fault. *Partly superseded by [timing](timing.md).*
 - [timing](timing.md): When a fault began, and how far it reached, decide what counts cannot.
 - [two-faults-in-phases](two-faults-in-phases.md): An episode with two faults is cut into phases.

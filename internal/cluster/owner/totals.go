@@ -74,13 +74,20 @@ type flight struct {
 	want  relayvote.Want
 	apart *relayvote.Groups // as in a page
 	ready chan struct{}
+	// renews says that whole pages are kept for its seconds, which will do for a while.
+	renews bool
 }
 
 // awaitTotals has the pages of a want gathered that are not kept, and reports whether they were ready before ctx ended.
 func (r *reading) awaitTotals(ctx context.Context, q query.VotesQuestion, want relayvote.Want) (ready bool) {
 	all, begun := r.flightsFor(r.asCounted(r.lacking(want)))
+	renews := len(begun) > 0 && r.hasWhole(want)
 	for _, f := range begun {
+		f.renews = renews
 		r.Spawn(func() { _ = r.fly(context.WithoutCancel(ctx), q, f) }) // Whoever still lacks a page gathers it, and meets the error then.
+	}
+	if renews {
+		return true
 	}
 	for _, f := range all {
 		select {
@@ -95,6 +102,13 @@ func (r *reading) awaitTotals(ctx context.Context, q query.VotesQuestion, want r
 // lacking returns the pages of a want that must be gathered.
 func (r *reading) lacking(want relayvote.Want) relayvote.Want {
 	return r.takeKept(new(query.Votes), new(relayvote.Evidence), want)
+}
+
+// hasWhole reports whether pages with no gap will do for a want, though they may be due for renewal.
+func (r *reading) hasWhole(want relayvote.Want) bool {
+	var kept query.Votes
+	rest := r.withoutRenewing().takeKept(&kept, new(relayvote.Evidence), want)
+	return rest.Seconds.Len() == 0 && kept.Gap == nil
 }
 
 // asCounted widens a pool's want to the pages in which shards count. Half of such a page costs them nearly as much as all of it.
@@ -125,6 +139,7 @@ func (r *reading) flightsFor(want relayvote.Want) (all, added []*flight) {
 }
 
 // fly keeps no provisional verdict waiting for a slow shard. Those read the old pages, or else what a first, impatient round has got.
+// A renewal has no such round, as a large cluster would never finish it, and so add up all rooms twice.
 func (r *reading) fly(ctx context.Context, q query.VotesQuestion, f *flight) (err error) {
 	ready := sync.OnceFunc(func() { close(f.ready) })
 	defer ready()
@@ -133,7 +148,7 @@ func (r *reading) fly(ctx context.Context, q query.VotesQuestion, f *flight) (er
 	ctx, cancel := context.WithTimeout(ctx, flightLimit)
 	defer cancel()
 	q.Wants = []relayvote.Want{f.want}
-	if !r.exact {
+	if !r.exact && !f.renews {
 		whole, err := r.fill(ctx, &q)
 		if whole || err != nil {
 			return err

@@ -108,6 +108,27 @@ func TestTotalsThatLackAShardAreSharedWithTheirGapAndNeverSettle(t *testing.T) {
 	})
 }
 
+func TestARenewalTakesOneRoundAndKeepsNobodyWaiting(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		shards := new(busyShards)
+		keeper := owner.NewKeeper(shards, time.Now)
+		q := &query.VotesQuestion{Wants: []relayvote.Want{{Relay: relayvote.AllRelays, Seconds: relayvote.Seconds{First: 1600, Next: 1616}}}}
+		_, _ = keeper.Answer(t.Context(), q, new(notice.Board))
+		before := int64(2 * 16)
+		for range 5 {
+			time.Sleep(3200 * time.Millisecond)
+			asked := time.Now()
+			got, err := keeper.Answer(t.Context(), q, new(notice.Board))
+			synctest.Wait()
+			if added := shards.seconds.Load() - before; err != nil || got.Gap != nil || time.Since(asked) > 0 || added != 16 {
+				t.Errorf("a ticket got %+v and %v after %v, and the shards added up %d seconds", got, err, time.Since(asked), added)
+			}
+			before += 16
+		}
+		time.Sleep(time.Minute) // for the last gathering to end
+	})
+}
+
 // poolingShards note which relays each gathering kept out of its pool.
 type poolingShards struct {
 	busyShards
