@@ -21,7 +21,7 @@ The standard mix has some 2,500 relays, and every shard has rooms on nearly all.
 
 ## What a control needs
 
-A second log had the callers. Of 530 readings of the totals, 472 were for the control of a chronic relay, and those had 94% of the seconds. Each got about 11,000 tallies, and added all but one relay's into a single sum.
+A second log had the callers. Of 537 readings of the totals, 472 were for the control of a chronic relay, and those had 93% of the seconds. Each got 7,000 to 13,000 tallies, and added all but one relay's into a single sum.
 
 | option | why, or why not |
 | --- | --- |
@@ -33,7 +33,7 @@ A second log had the callers. Of 530 readings of the totals, 472 were for the co
 
 Only the last was built. The hash by which searches know that settled votes are unchanged needs no more than that pool either.
 
-For cohorts, some 35 searches read each sheet of marks, and nearly all end after the two cheap rounds. A shard now keeps what those rounds read of a sealed sheet: each cohort's counts, and the sessions in trouble. A sheet with a late or erased mark is read anew each time, and so is any once a cohort has been convicted.
+For cohorts, dozens of searches read each sheet of marks, and nearly all end after the two cheap rounds. A shard now keeps what those rounds read of a sealed sheet: each cohort's counts, and the sessions in trouble. A sheet with a late or erased mark is read anew each time, and so is any once a cohort has been convicted.
 
 ## What each change gained
 
@@ -46,7 +46,7 @@ These are seconds of CPU in the same run, on four cores that other work shared. 
 | digests of sealed sheets | 5.2 | 2.0 | 1.5 | 140 |
 | pools are gathered in the shards' own pages, those of a provisional incident last 10 s, and pages in memory are prefetched | 3.5 | 3.0 | 1.3 | 133 |
 
-The last row's run had more controls of the other kind, which take 55 ms each with 2,500 relays. The wide mix has few chronic relays. There cohorts went from 2.7% to 1.2%, and the totals from 2.4% to 2.0%, in two runs that other work disturbed.
+The last row's run spent more on controls of the other kind, which weigh each of 2,500 relays. The wide mix has few chronic relays. There cohorts went from 2.7% to 1.2%, and the totals from 2.4% to 2.0%, in two runs that other work disturbed.
 
 | benchmark, on a busy machine | every total | pooled |
 | --- | --- | --- |
@@ -74,5 +74,5 @@ A shard that stays silent still stops them, and must. A session on it may report
 ## Left
 
 - A room that has votes in memory costs about 0.6 µs for each page and gathering, with no hot spot. Masks of the calm seconds might halve that, at the price of a second way to add up.
-- A control that is not chronic still reads every total, and among ten million those were 12% of the nodes' CPU before the changes against overload. The target of 3% for all this work has not been shown at the peak.
+- A control that is not chronic still reads every total. Among ten million, with pools, adding up still took 12.6% of the nodes' CPU. That was before the changes against overload. The target of 3% for all this work has not been shown at the peak.
 - Registrations still pass the hubs by, and commands still grow as edges times shards.
