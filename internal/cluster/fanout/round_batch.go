@@ -103,7 +103,7 @@ type batch struct {
 func (b *batches) ask(ctx context.Context, r *round) (*heard, error) {
 	room := &r.request.Room
 	q := r.request.Questions[0]
-	goesAlone := r.request.ForErasure || dear(q) || q.FindsInPanel() || r.request.Only != nil
+	goesAlone := r.request.ForErasure || r.request.apart() || q.FindsInPanel() || r.request.Only != nil
 	if goesAlone || !batched(room) || r.request.From != 0 {
 		return nil, nil
 	}

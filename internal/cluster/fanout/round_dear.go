@@ -34,7 +34,9 @@ func dear(q *scan.Question) bool {
 func (r *askRequest) apart() bool {
 	q := r.Questions[0]
 	ofFewPeople := r.Only != nil && q.Late == nil && q.Windows == nil
-	return batched(&r.Room) && dear(q) && !ofFewPeople
+	// While reports are behind, many a panel is too thin. Probes of everybody would then take all the places of the tickets that need none.
+	besidePanel := huge(&r.Room) && len(r.Room.Panel) > 0 && q.Windows != nil && !q.Panel
+	return batched(&r.Room) && dear(q) && !ofFewPeople || besidePanel
 }
 
 type stepAsideKey struct{}

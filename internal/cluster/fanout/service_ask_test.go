@@ -56,3 +56,21 @@ func TestOnlyDearQuestionsOnALargeRoomQueueApart(t *testing.T) {
 		}
 	}
 }
+
+func TestAProbeOfEverybodyQueuesApartOnlyBesideAHugeRoomsPanel(t *testing.T) {
+	million, keynote, old := command.Room{Lanes: 62, Panel: []int{1}}, command.Room{Lanes: 5, Panel: []int{1}}, command.Room{Lanes: 62}
+	for name, c := range map[string]struct {
+		room           command.Room
+		ofPanel, apart bool
+	}{
+		"everybody of a million":       {room: million, apart: true},
+		"the panel of a million":       {room: million, ofPanel: true},
+		"everybody of 60,000":          {room: keynote},
+		"a room from before the panel": {room: old},
+	} {
+		probe := &scan.Question{Late: &clock.Span{To: 60_000}, Windows: &window.Query{Probes: []window.Probe{{}}}, Panel: c.ofPanel}
+		if request := (askRequest{Room: c.room, Questions: []*scan.Question{probe}}); (request.queue() == dearWork) != c.apart {
+			t.Errorf("%s is dear: %t", name, !c.apart)
+		}
+	}
+}
