@@ -43,3 +43,10 @@ An answer took 0.9 s while a tenth of the cores were idle, so tickets waited for
 
 The benchmark also said that 21 million reports were missing from the keynote's coverage. They were not: its check had run out of time halfway, and counted the half. Asked by hand, the cluster covered exactly the 48,814,203 that it had acknowledged.
 In the first run, leaders logged nine times that a follower had lost entries, and stood for election again, though no node had lost any.
+
+## What stops the storm on a million once it has 24 machines?
+
+On 32 cores, with its panel, the room of a million still has 10 to 50% of its tickets refused, and that machine is full. So it cannot show what a ticket waits for when there are cores to spare, when the census must cross a network to 24 nodes, or when nine million others report beside the room.
+Counts on one machine had a ticket at 12.6 ms on 3 nodes and 15.8 on 24, in the wide mix with 100,000 participants. A hundred nodes did not start on a machine that had other work.
+
+The cluster is the target's 24 machines in three zones, each node held to 6 cores, and 18 machines for the load and the edges. The first run has no fault.
