@@ -50,3 +50,28 @@ On 32 cores, with its panel, the room of a million still has 10 to 50% of its ti
 Counts on one machine had a ticket at 12.6 ms on 3 nodes and 15.8 on 24, in the wide mix with 100,000 participants. A hundred nodes did not start on a machine that had other work.
 
 The cluster is the target's 24 machines in three zones, each node held to 6 cores, and 18 machines for the load and the edges. The first run has no fault.
+
+### Three nodes and two slow machines did
+
+The code was `3ba5049f`. The run was made once, and compared no digests.
+
+```sh
+freezeframe bench --participants 10000000 --keynote 1000000 --join-in-ramp --pack 100 --ramp 60s --warmup 35s \
+    --tickets 100000 --duration 60s --slice 10s --drain 60s --seed 6311 --check-reports 0 --part i/18 ...
+```
+
+| | |
+| --- | --- |
+| reports acknowledged by the end | all 1,269 million, and the keynote covered exactly its own |
+| saved a second | 9.3 to 10.1 million |
+| prompt acks | 1.5 s at the median, and 31 s at p99 |
+| tickets refused | 69% |
+| the others | 350 ms at the median, and 2.4 s at p99. Two in five were `inconclusive`, nearly all for want of reports |
+| wrong | 30 of 31,347, all provisional. 29 blamed the viewer for a relay, which was not traced |
+| cores of the nodes and the edges | 98 and 31 |
+
+- **All of the room's tickets went to the three copies of its home.** Those also answer for the panel, and spent half of their 6 cores on reports. They were full while the other 21 machines were a third idle, and 98% of the refusals came from the room's places there.
+- **Two hosts kept half of their machines' time.** Their nodes kept their leads, and reports were refused 2.9 million times. The load's own ticks ran 5.8 s late at p99, so some of its machines were starved too.
+- **Totals and cohorts took 24% of all nodes' CPU.** Applying took 19%, sealing 12%, the lanes' answers 6% and judging 2%.
+
+The runs with faults and with regions were put off, as this one had already failed.
