@@ -70,7 +70,8 @@ freezeframe bench --participants 10000000 --keynote 1000000 --join-in-ramp --pac
 | wrong | 30 of 31,347, all provisional. 29 blamed the viewer for a relay, which was not traced |
 | cores of the nodes and the edges | 98 and 31 |
 
-- **All of the room's tickets went to the three copies of its home.** Those also answer for the panel, and spent half of their 6 cores on reports. They were full while the other 21 machines were a third idle, and 98% of the refusals came from the room's places there.
+- **All of the room's tickets went to the three copies of its home.** Those also answer for the panel, and spent half of their 6 cores on reports. They were nearly full while the other 21 machines were a third idle, and 98% of the refusals came from the room's places there.
+  I first blamed the tickets' CPU, but that was only a fifth of theirs. Tickets were slow, so the room lost its turns.
 - **Two hosts kept half of their machines' time.** Their nodes kept their leads, and reports were refused 2.9 million times. The load's own ticks ran 5.8 s late at p99, so some of its machines were starved too.
 - **Totals and cohorts took 24% of all nodes' CPU.** Applying took 19%, sealing 12%, the lanes' answers 6% and judging 2%.
 
