@@ -1,7 +1,6 @@
 package window
 
 import (
-	"hash/maphash"
 	"slices"
 
 	"example.com/freezeframe/internal/lane/roster"
@@ -10,13 +9,6 @@ import (
 
 // mostMembers is the largest lane that gets rasters, which is the largest that a cluster can have. mostRelays is the most that its room may name.
 const mostMembers, mostRelays = 1 << 16, 1 << 13
-
-// senderSet is a set of senders, by a hash of their names, that may hold too many.
-type senderSet uint64
-
-var senderSeed = maphash.MakeSeed()
-
-func senderSetOf(name string) senderSet { return 1 << (maphash.String(senderSeed, name) % 64) }
 
 // raster is a table of a whole page that follows its lane, and the counts that probes have made of it. A session's row is its slot.
 //
@@ -37,6 +29,8 @@ type raster struct {
 	// stale has, by slot, how many of the page's last ticks a row may be wrong on, and stalest is the most.
 	stale   []uint8
 	stalest uint8
+	// oldestMarks has, by slot, the oldest of the open sets' marks that a stale row may lack.
+	oldestMarks []uint32
 	// unsettled has those of the stale rows that must be told again from all the sets.
 	unsettled rowSet
 	kept      keptCounts
@@ -63,17 +57,7 @@ func newRaster(p page, apart senderSet, relays *relayNames, r *roster.Roster, h 
 		x.follow(s)
 	}
 	x.admit(r)
-	// The columns grow in borrowed memory, and are then copied in order.
-	draft := spareTables.Get().(*table)
-	defer draft.release()
-	draft.reset(x.legend, p)
-	draft.grow(0)
-	x.bySender, draft.bySender = draft.bySender, x.bySender
 	x.addAll(sets, x.noteAlone, new(trackLimit))
-	x.bySender, draft.bySender = draft.bySender, x.bySender
-	for i := range x.bySender {
-		x.bySender[i] = draft.bySender[i].inOrder()
-	}
 	x.passing = x.appendPassing(nil, h.passing)
 	return x
 }
@@ -127,6 +111,7 @@ func (x *raster) extend(s mapped) (fits bool) {
 func (x *raster) admit(r *roster.Roster) {
 	x.grow(r.Len())
 	x.stale, x.unsettled = lengthened(x.stale, r.Len()), x.unsettled.forRows(r.Len())
+	x.oldestMarks = lengthened(x.oldestMarks, r.Len())
 }
 
 // ask answers a probe if the raster is ready, and has joined no tracks that the probe tells apart.
@@ -140,32 +125,50 @@ func (x *raster) ask(a *asking, h *holdings) (state readiness, apart senderSet) 
 		a.candidates = x.mayBeOn(a.moment)
 		return ready, 0
 	}
+	// This may add to the legend, and so comes before the judge.
+	var all []mapped
+	if h.whole {
+		var fits bool
+		if all, fits = x.mapAll(h.all()); !fits {
+			return spent, 0
+		}
+	}
 	untold := untoldSessions{slots: x.unreadAlone(p)}
 	if len(untold.slots) > 0 {
 		if !h.whole {
 			return needsSets, 0
 		}
-		sets, fits := x.mapAll(setsTelling(h.all(), p.reads(), p.Ruler.Span))
-		if !fits {
-			return spent, 0
-		}
+		telling := setsTelling(h.all(), p.reads(), p.Ruler.Span)
+		sets := slices.DeleteFunc(slices.Clone(all), func(s mapped) bool { return !slices.Contains(telling, s.set) })
 		untold.table = tableFor(p, x.legend, len(untold.slots))
 		defer untold.release()
 		for row, slot := range untold.slots {
-			untold.addSession(uint32(row), slot, sets, p.Ruler.Span, readBy(p.reads()))
+			untold.addSession(uint32(row), slot, sets, p.Ruler.Span, 0, readBy(p.reads()))
 		}
 	}
 	j := newJudge(p, x.legend)
 	defer j.release()
+	lacksColumns := false
 	for sender, alike := range j.treatsAlike() {
 		if x.joined[sender] && !alike {
 			apart |= senderSetOf(x.senders.list[sender])
 		}
+		lacksColumns = lacksColumns || j.lacksColumn(&x.table, uint32(sender))
 	}
-	if apart == 0 {
-		x.answer(a, j, untold)
+	switch {
+	case apart != 0:
+		return ready, apart
+	case lacksColumns && !h.whole:
+		return needsSets, 0
+	case lacksColumns:
+		// The sets' news must not reach a row but by an edit.
+		if state = x.catchUp(a.roster, h, x.covers.To); state != ready {
+			return state, 0
+		}
+		x.addColumns(j, all)
 	}
-	return ready, apart
+	x.answer(a, j, untold)
+	return ready, 0
 }
 
 // untoldSessions is the sessions whose rows are not what a probe must read of them. Its table has that, in the order of the slots.
@@ -235,7 +238,7 @@ func (x *raster) mayBeOn(m *Moment) (slots []uint32) {
 
 func (x *raster) bytes() int {
 	const fixed, alone, passing, shape = 1024, 24, 40, 8
-	n := fixed + x.legend.bytes() + x.table.bytes() + x.kept.allBytes() + cap(x.stale) + alone*cap(x.alone) + 2*passing*cap(x.passing)
+	n := fixed + x.legend.bytes() + x.table.bytes() + x.kept.allBytes() + 5*cap(x.stale) + alone*cap(x.alone) + 2*passing*cap(x.passing)
 	for _, known := range x.sets {
 		if known.mapping != nil {
 			n += shape * (cap(known.views) + cap(known.tracks))
