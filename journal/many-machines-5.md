@@ -76,3 +76,8 @@ freezeframe bench --participants 10000000 --keynote 1000000 --join-in-ramp --pac
 - **Totals and cohorts took 24% of all nodes' CPU.** Applying took 19%, sealing 12%, the lanes' answers 6% and judging 2%.
 
 The runs with faults and with regions were put off, as this one had already failed.
+
+## Does work leave the slow machines, and should other nodes than the home hear the tickets?
+
+Since that run, roles move off a slow node, and a chronic relay's control reads one sum. Neither can be tried on one machine at this size, nor beside hosts that are really slow.
+The cluster is the same. One run has the tickets heard at the home's three copies, and one at six other nodes.
