@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/diagnosis/relayvote"
+	"example.com/freezeframe/internal/lane/votes"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/panics"
 	"example.com/freezeframe/internal/query"
@@ -71,12 +72,13 @@ func (r *reading) probeTotals(ctx context.Context, q *query.VotesQuestion) (wate
 // flight is a shared gathering. Tickets wait until it is ready, which may be before it ends.
 type flight struct {
 	want  relayvote.Want
+	apart *relayvote.Groups // as in a page
 	ready chan struct{}
 }
 
 // awaitTotals has the pages of a want gathered that are not kept, and reports whether they were ready before ctx ended.
 func (r *reading) awaitTotals(ctx context.Context, q query.VotesQuestion, want relayvote.Want) (ready bool) {
-	all, begun := r.flightsFor(r.lacking(want))
+	all, begun := r.flightsFor(r.asCounted(r.lacking(want)))
 	for _, f := range begun {
 		r.Spawn(func() { _ = r.fly(context.WithoutCancel(ctx), q, f) }) // Whoever still lacks a page gathers it, and meets the error then.
 	}
@@ -95,16 +97,24 @@ func (r *reading) lacking(want relayvote.Want) relayvote.Want {
 	return r.takeKept(new(query.Votes), new(relayvote.Evidence), want)
 }
 
+// asCounted widens a pool's want to the pages in which shards count. Half of such a page costs them nearly as much as all of it.
+func (r *reading) asCounted(want relayvote.Want) relayvote.Want {
+	if pages := votes.PagesOver(want.Seconds); r.apart != nil && len(pages) > 0 {
+		want.Seconds = relayvote.Seconds{First: pages[0].First, Next: pages[len(pages)-1].Next}
+	}
+	return want
+}
+
 // flightsFor returns the flights that cover a want's pages. It adds one for each run of pages that has none, which the caller must fly.
 func (r *reading) flightsFor(want relayvote.Want) (all, added []*flight) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for first := want.Seconds.First; first < want.Seconds.Next; first += pageSeconds {
 		key := r.keyOf(want, first, false)
-		if r.flights[key] == nil {
+		if f := r.flights[key]; f == nil || !serves(key, f.apart, want) {
 			if len(added) == 0 || added[len(added)-1].want.Seconds.Next != first {
 				want.Seconds.First = first
-				added = append(added, &flight{want: want, ready: make(chan struct{})})
+				added = append(added, &flight{want: want, apart: r.apart, ready: make(chan struct{})})
 			}
 			r.flights[key] = added[len(added)-1]
 			r.flights[key].want.Seconds.Next = first + pageSeconds
