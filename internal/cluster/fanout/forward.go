@@ -52,6 +52,11 @@ func (r *Router) JudgeFor(room string) string {
 		return ""
 	}
 	near := r.cluster.Quick(r.peers.Nearest(r.inWholeRegions(room, &info)))
+	if huge(&info) && r.peers.Farthest() == 0 {
+		if apart := r.judgesBeside(room, r.cluster.Replicas(info.ShardOf(0))); len(apart) > 0 {
+			near = apart
+		}
+	}
 	if len(near) == 0 || slices.Contains(near, r.judges.self) || !batched(&info) && r.peers.RoundTrip(near[0]) == 0 {
 		return ""
 	}
