@@ -73,7 +73,7 @@ freezeframe bench --participants 10000000 --keynote 1000000 --join-in-ramp --pac
 - **All of the room's tickets went to the three copies of its home.** Those also answer for the panel, and spent half of their 6 cores on reports. They were nearly full while the other 21 machines were a third idle, and 98% of the refusals came from the room's places there.
   I first blamed the tickets' CPU, but that was only a fifth of theirs. Tickets were slow, so the room lost its turns.
 - **Two hosts kept half of their machines' time.** Their nodes kept their leads, and reports were refused 2.9 million times. The load's own ticks ran 5.8 s late at p99, so some of its machines were starved too.
-- **Totals and cohorts took 24% of all nodes' CPU.** Applying took 19%, sealing 12%, the lanes' answers 6% and judging 2%.
+- **Totals and cohorts took 21% of all nodes' CPU.** Applying took 19%, sealing 12%, the lanes' answers 6% and judging 2%.
 
 The runs with faults and with regions were put off, as this one had already failed.
 
@@ -81,3 +81,24 @@ The runs with faults and with regions were put off, as this one had already fail
 
 Since that run, roles move off a slow node, and a chronic relay's control reads one sum. Neither can be tried on one machine at this size, nor beside hosts that are really slow.
 The cluster is the same. One run has the tickets heard at the home's three copies, and one at six other nodes.
+
+### It does, and they should
+
+Both runs had the command above with seed 6312, on the same machines, once each. The first run's other seed and machines are beside them.
+
+| | the first run | `14a1df91`, at the home | `ee0124ce`, at six others |
+| --- | --- | --- | --- |
+| tickets refused | 69% | 49% | 24% |
+| the others' median and p99 | 0.35 and 2.4 s | 0.51 and 2.7 s | 0.42 and 2.8 s |
+| wrong, all provisional | 30 | 28 | 27 |
+| times that reports were refused | 2.9 million | 2,844 | 43,945 |
+| prompt acks' p99 | 31 s | 30 s | 79 s |
+| the load's latest tick | 26 s | 27 s | 101 s |
+| cores of the nodes | 98 | 89 | 97 |
+| totals and cohorts, of the nodes' CPU | 21% | 16% | 14% |
+
+Every report was acknowledged in the end, and the keynote covered exactly its own.
+In the middle run three nodes were called slow and gave up their leads. Their hosts had kept a third to a half of their time. Reports were then hardly refused.
+The prompt acks say little, since in each run some machine of the load was itself starved, and an ack's wait counts from when its report was due.
+
+With the judges at the home, those three nodes were behind with applying for 35 to 53 s of the run, and most others for under 20. Six other judges halved the refusals, and one slice of 10 s had only five. So they are now the rule from twelve nodes on.

@@ -12,7 +12,7 @@ import (
 )
 
 // Any gateway can hear any ticket, but two kinds are better heard by a node that holds the room's home shard, its judge.
-// Those on a large room then meet at three processes at most, where their rounds share batches, however many gateways take them.
+// Those on a large room then meet at a few processes, where their rounds share batches, however many gateways take them.
 // And one whose gateway is far from every copy makes one long round trip, in place of one for each round.
 //
 // A judge is only a short cut. If it fails or falls silent, the gateway hears the ticket itself.
@@ -53,7 +53,8 @@ func (r *Router) JudgeFor(room string) string {
 	}
 	near := r.cluster.Quick(r.peers.Nearest(r.inWholeRegions(room, &info)))
 	if huge(&info) && r.peers.Farthest() == 0 {
-		if apart := r.judgesBeside(room, r.cluster.Replicas(info.ShardOf(0))); len(apart) > 0 {
+		m, _ := r.cluster.Map()
+		if apart := judgesBeside(m, room, r.cluster.Replicas(info.ShardOf(0))); len(apart) > 0 {
 			near = apart
 		}
 	}

@@ -17,18 +17,17 @@ const (
 )
 
 // judgesBeside returns the nodes that hear a huge room's tickets in place of its home's copies, or nothing if the cluster is too small.
-func (r *Router) judgesBeside(room string, home []string) []string {
-	m, _ := r.cluster.Map()
-	if len(r.cluster.Nodes()) < judgesApartFrom || m.ClusterVersion() < placement.VersionOfRelease5 {
+// All processes that have the same map pick the same, and a node that leaves or slows down changes only its own place.
+func judgesBeside(m *placement.Map, room string, home []string) []string {
+	if m.ClusterVersion() < placement.VersionOfRelease5 || len(m.Nodes) < judgesApartFrom {
 		return nil
 	}
 	var others []string
 	for _, node := range m.Nodes {
-		if node.State == placement.Active && !slices.Contains(home, node.Addr) {
+		if node.State == placement.Active && !node.Slow && !slices.Contains(home, node.Addr) {
 			others = append(others, node.Addr)
 		}
 	}
-	others = r.cluster.Quick(others)
 	slices.SortFunc(others, func(a, b string) int { return cmp.Compare(xxhash.Sum64String(room+a), xxhash.Sum64String(room+b)) })
 	return others[:min(len(others), judgesApart)]
 }
