@@ -5,12 +5,16 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"runtime"
 	"sync"
 	"time"
 )
 
 // maxQueued lines wait for a stalled destination: half a minute of audit entries in a ticket storm.
 const maxQueued = 8 << 10
+
+// A caller spends its patience in so many naps, and lets the writing goroutine have its turn after each.
+const naps = 8
 
 // ErrStalled says that a line was not written in time. Unless the queue was full, it may still be.
 var ErrStalled = errors.New("its reader has stalled")
@@ -21,6 +25,8 @@ type Outlet struct {
 
 	mu    sync.Mutex
 	queue []*line // the first is being written
+	// napped is the most patience that a caller has used up since the queue was empty.
+	napped time.Duration
 }
 
 type line struct {
@@ -36,6 +42,7 @@ func New(out io.Writer) *Outlet { return &Outlet{out: out} }
 
 // Within returns a writer that takes one line at a time, and succeeds only once the destination has it.
 // It waits until the destination is so far behind, so one that has stalled holds up only its first callers.
+// The time for which this process itself waits for a core is not held against the destination.
 func (o *Outlet) Within(patience time.Duration) io.Writer { return writer{o, patience} }
 
 type writer struct {
@@ -45,9 +52,9 @@ type writer struct {
 
 func (w writer) Write(text []byte) (int, error) {
 	l := &line{text: bytes.Clone(text), taken: time.Now(), done: make(chan struct{})}
-	first, queued := w.enqueue(l)
+	behind, queued := w.enqueue(l)
 	switch {
-	case !queued || !closedWithin(l.done, w.patience-time.Since(first.taken)):
+	case !queued || !w.await(l, behind):
 		return 0, ErrStalled
 	case l.err != nil:
 		return 0, l.err
@@ -55,17 +62,39 @@ func (w writer) Write(text []byte) (int, error) {
 	return len(text), nil
 }
 
-func (o *Outlet) enqueue(l *line) (first *line, queued bool) {
+// await counts a nap as no longer than it was meant to be. One that ends late shows that the writing goroutine is kept waiting too.
+func (w writer) await(l *line, behind time.Duration) (written bool) {
+	for nap := max(1, w.patience/naps); behind < w.patience; {
+		if closedWithin(l.done, min(nap, w.patience-behind)) {
+			return true
+		}
+		runtime.Gosched() // a timer wakes its goroutine ahead of those that wait in line
+		behind += nap
+		w.noteNapped(behind)
+	}
+	return closedWithin(l.done, 0)
+}
+
+func (o *Outlet) noteNapped(behind time.Duration) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if len(o.queue) > 0 {
+		o.napped = max(o.napped, behind)
+	}
+}
+
+// enqueue also returns how far behind the destination is known to be.
+func (o *Outlet) enqueue(l *line) (behind time.Duration, queued bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if len(o.queue) == maxQueued {
-		return nil, false
+		return 0, false
 	}
 	o.queue = append(o.queue, l)
 	if len(o.queue) == 1 {
 		go o.writeFrom(l)
 	}
-	return o.queue[0], true
+	return min(o.napped, time.Since(o.queue[0].taken)), true
 }
 
 // writeFrom runs until the queue is empty.
@@ -83,6 +112,7 @@ func (o *Outlet) dropFirst() (next *line) {
 	defer o.mu.Unlock()
 	o.queue[0], o.queue = nil, o.queue[1:]
 	if len(o.queue) == 0 {
+		o.napped = 0
 		return nil
 	}
 	return o.queue[0]

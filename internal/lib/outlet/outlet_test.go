@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -52,4 +55,40 @@ func TestAReaderThatHasGoneIsReported(t *testing.T) {
 	if _, err := fmt.Fprintln(New(pipe).Within(time.Minute), "one"); !errors.Is(err, io.ErrClosedPipe) {
 		t.Errorf("it gives %v", err)
 	}
+}
+
+// yielding takes every line at once, but loses its core as a system call may.
+type yielding struct{}
+
+func (yielding) Write(p []byte) (int, error) {
+	runtime.Gosched()
+	return len(p), nil
+}
+
+func TestAProcessThatIsShortOfCoresDoesNotBlameTheReader(t *testing.T) {
+	// Each busy goroutine keeps the one core for 10 ms or more, so a turn takes far longer than the patience.
+	const busy, patience = 8, 8 * time.Millisecond
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var stop atomic.Bool
+	var others, callers sync.WaitGroup
+	for range busy {
+		others.Go(func() {
+			for !stop.Load() {
+				continue
+			}
+		})
+	}
+	o := New(yielding{})
+	for caller := range 2 {
+		callers.Go(func() {
+			for range 3 {
+				if _, err := fmt.Fprintln(o.Within(patience), caller); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	callers.Wait()
+	stop.Store(true)
+	others.Wait()
 }
