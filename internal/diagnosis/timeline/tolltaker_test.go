@@ -44,6 +44,10 @@ func TestATollLeavesTheSealedWindowsUntilItHasLetGoOfTheLane(t *testing.T) {
 	if n := testing.AllocsPerRun(1, func() { settle = q.Read(lane, []*summary.Set{set}) }); n > sessions/10 {
 		t.Errorf("the lane was held for %.0f allocations", n)
 	}
+	ofTimeline := &TollQuestion{Span: span, Grid: q.Grid, Unlisted: true}
+	if n := testing.AllocsPerRun(1, func() { ofTimeline.Read(lane, []*summary.Set{set}) }); n > sessions/10 {
+		t.Errorf("a timeline held the lane for %.0f allocations", n)
+	}
 	noSenders, never := func(int) ([]account.Account, error) { return nil, nil }, func() error { return nil }
 	toll, err := settle(noSenders, func(read func(Lane) error) error { return read(lane) }, never)
 	if err != nil || toll.All.Sessions != sessions {
