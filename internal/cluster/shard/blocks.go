@@ -12,6 +12,9 @@ import (
 	"example.com/freezeframe/report"
 )
 
+// windowsInATurn reports take about a millisecond to add to the windows, even if all are troubled.
+const windowsInATurn = lane.WindowsSlice / 8
+
 // blockCoder keeps its buffers from one lane to the next.
 type blockCoder struct {
 	records []history.Record
@@ -30,7 +33,7 @@ func (c *blockCoder) code(stretch *lane.Stretch, laneNumber int) (_ history.Code
 	gallery := stretch.IsGallery()
 	// The windows come first, so that the rows find a gallery's layouts parsed.
 	if gallery || stretch.WorthStoring() {
-		for stretch.CatchUpBy(lane.WindowsSlice) {
+		for stretch.CatchUpBy(windowsInATurn) {
 			c.job.Yield()
 		}
 		c.windows, err = stretch.Windows().AppendBinary(c.windows)
