@@ -75,6 +75,7 @@ Their figures cannot be measured again on the very same code.
 - [ingest-cost](ingest-cost.md): What a report costs between the edge and its copies.
 - [apply](apply.md): What applying a report costs each copy. *Partly superseded by [packed-runs](packed-runs.md).*
 - [packed-runs](packed-runs.md): A session is touched once for a whole run of its reports.
+- [cost-of-a-report](cost-of-a-report.md): What saving costs the nodes at the peak, and the attempt to halve it.
 - [what-a-room-costs](what-a-room-costs.md): The fixed cost of a room, measured on calls of two or three.
 
 ## Rooms and sessions
