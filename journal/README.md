@@ -75,6 +75,7 @@ Their figures cannot be measured again on the very same code.
 - [ingest-cost](ingest-cost.md): What a report costs between the edge and its copies.
 - [apply](apply.md): What applying a report costs each copy. *Partly superseded by [packed-runs](packed-runs.md).*
 - [packed-runs](packed-runs.md): A session is touched once for a whole run of its reports.
+- [cost-of-a-report](cost-of-a-report.md): What saving costs the nodes at the peak, and the attempt to halve it.
 - [what-a-room-costs](what-a-room-costs.md): The fixed cost of a room, measured on calls of two or three.
 
 ## Rooms and sessions
@@ -99,6 +100,7 @@ Their figures cannot be measured again on the very same code.
 - [reads-without-a-leader](reads-without-a-leader.md): A ticket reads from any two copies, without the leader.
 - [owners-of-votes](owners-of-votes.md): A ticket asks the owner of a relay's votes, and not every shard.
 - [ticket-cpu](ticket-cpu.md): Where a ticket's CPU goes.
+- [judging-cpu](judging-cpu.md): The rules and the decoding of a ticket, made cheaper by small steps. No large one keeps the findings.
 - [ticket-path](ticket-path.md): A first round finds the lanes that the later ones need, and what a ticket costs on its way there.
 - [waits-on-a-million](waits-on-a-million.md): A ticket on a million waited in queues and behind timelines, and what ended each wait.
 - [ticket-tail](ticket-tail.md): What made the slowest tickets slow at the peak.
@@ -149,6 +151,7 @@ Their figures cannot be measured again on the very same code.
 - [replication-cost](replication-cost.md): What replication costs, and where the log is kept. *Partly superseded by [log-beat](log-beat.md).*
 - [log-beat](log-beat.md): Nodes and gateways write a busy log on one beat. *Partly superseded by [hubs](hubs.md).*
 - [elections](elections.md): A leader is elected in under half a second.
+- [slow-machines](slow-machines.md): A node that gets far less CPU than the others hands them its work.
 - [forgetful-disks](forgetful-disks.md): How a copy starts on a disk that may have forgotten its writes.
 - [anchors](anchors.md): How a copy restarts while a peer is dead.
 - [power-cut-with-a-node-away](power-cut-with-a-node-away.md): Why a power cut needs a vouch if one node stays away.

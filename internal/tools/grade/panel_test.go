@@ -28,7 +28,7 @@ import (
 var (
 	panelSeed  = flag.Uint64("panel-seed", 1, "the first seed on which verdicts of the panel are compared with everybody's")
 	panelSeeds = flag.Uint64("panel-seeds", 0, "how many seeds to compare; each takes about a minute")
-	panelRooms = flag.String("panel-rooms", "storm wide kinds", "in which rooms")
+	panelRooms = flag.String("panel-rooms", "storm wide kinds", "in which rooms: storm, large, wide or kinds")
 )
 
 // withPanelFrom is rooms that have a panel from another audience on.
@@ -130,6 +130,10 @@ func (p *panelTally) count(outcome string) {
 	p.counts[outcome]++
 }
 
+func (p *panelTally) differing() int {
+	return p.counts[panelWorse] + p.counts[neitherBetter] + p.counts[panelBetter]
+}
+
 func (p *panelTally) log(rooms string) {
 	for _, outcome := range slices.Sorted(maps.Keys(p.counts)) {
 		p.t.Logf("seed %d: %5d %s: %s", p.seed, p.counts[outcome], rooms, outcome)
@@ -158,8 +162,13 @@ func worthOf(answer *truth.Truth, v *verdict.Verdict) worth {
 }
 
 // storm compares a real storm's tickets as they are asked, in steps of 5 s, and once all reports are in.
-func (p *panelTally) storm(seed uint64) error {
-	const seats, length, step = 20_000, 150_000, 5000
+func (p *panelTally) storm(seed uint64) error { return p.stormAmong(20_000, seed) }
+
+// large is a storm with as many in the panel as the smallest room that has one in the product.
+func (p *panelTally) large(seed uint64) error { return p.stormAmong(66_000, seed) }
+
+func (p *panelTally) stormAmong(seats int, seed uint64) error {
+	const length, step = 150_000, 5000
 	during := world.Span{From: scenario.DefaultStart + 30_000, To: scenario.DefaultStart + length}
 	m, err := mix.New(mix.Config{Seed: seed, Start: scenario.DefaultStart, Length: (length + 30_000) * time.Millisecond, Seats: seats, Keynote: seats, Storm: during})
 	if err != nil {
@@ -228,24 +237,24 @@ func TestThePanelGivesEverybodysBlameOnASample(t *testing.T) {
 	}
 	p.log("sample")
 	const leastCompared = 50
-	differing := p.counts[panelWorse] + p.counts[neitherBetter] + p.counts[panelBetter]
-	if p.counts[sameBlame] < leastCompared || differing+p.counts[everybodyAsked] > 0 {
+	if p.counts[sameBlame] < leastCompared || p.differing()+p.counts[everybodyAsked] > 0 {
 		t.Errorf("want %d or more tickets on the panel, all with everybody's blame, and got %v", leastCompared, p.counts)
 	}
 }
 
-// In both rooms a speaker's uplink fails while their relay does.
+// In each room two shared faults overlap, and the panel's luck is in all of their tickets.
 func TestAPanelsLuckBlamesNobody(t *testing.T) {
 	if testing.Short() {
-		t.Skip("it simulates 11,000 people twice")
+		t.Skip("it simulates 11,000 people three times")
 	}
 	t.Parallel()
 	for luck, seed := range map[string]uint64{
-		"the relay fails 61% of its viewers, and 74% of its panel":            13_350_101,
-		"none of its panel loses another sender for all of the uplink's time": 13_350_110,
+		"the relay fails 61% of its viewers, and 74% of its panel":                        13_350_101,
+		"none of its panel loses another sender for all of the uplink's time":             13_350_110,
+		"its panel clears the later of two relays that fail, and the whole room does not": 13_500_118,
 	} {
 		p := &panelTally{t: t, seed: seed, counts: map[string]int{}}
-		if err := p.wide(seed); err != nil || p.counts[panelWorse] > 0 || p.counts[sameBlame] == 0 {
+		if err := p.wide(seed); err != nil || p.differing() > 0 || p.counts[sameBlame] == 0 {
 			t.Errorf("where %s, the tickets compare as %v, %v", luck, p.counts, err)
 		}
 	}
@@ -257,7 +266,7 @@ func TestThePanelGivesEverybodysBlame(t *testing.T) {
 	if *panelSeeds == 0 {
 		t.Skip("it takes a minute for each seed; give -panel-seeds")
 	}
-	rooms := map[string]func(*panelTally, uint64) error{"storm": (*panelTally).storm, "wide": (*panelTally).wide, "kinds": (*panelTally).kinds}
+	rooms := map[string]func(*panelTally, uint64) error{"storm": (*panelTally).storm, "large": (*panelTally).large, "wide": (*panelTally).wide, "kinds": (*panelTally).kinds}
 	for seed := *panelSeed; seed < *panelSeed+*panelSeeds; seed++ {
 		for name := range strings.FieldsSeq(*panelRooms) {
 			p := &panelTally{t: t, seed: seed, counts: map[string]int{}}
