@@ -51,12 +51,42 @@ The first five rows were measured only together. On the model they took a ticket
 | a huge room's names are sought in the panel first, and a registration tells its gateway that the room is huge | no search of all lanes in the storm's first seconds |
 | a question gives up its place once it has waited 1 ms for Apply, and a ticket its turn once it has waited 50 ms for other rooms | Not measured apart |
 | the tickets that are under way together cut the turns only to what would have made them quick | on simulated time, a stall of a second has none refused, in place of 89 |
+| a huge room's probes of everybody queue with the pages | Not measured apart. I guessed that late reports make panels thin, and that such probes then take the tickets' places. It did not end the refusals |
 
 | tried or weighed | why not |
 | --- | --- |
 | a census every 50 ms in place of 25 | At the real size it refused 28 and 16% against 21 and 10%, on the two seeds whose runs had a quiet host. The lanes' work is by the ticket, and not by the batch |
 | tickets and pages on different copies | It hides the long hold and does not end it, and a judge could then not read its own copies |
 | a calendar of debts that reaches back to the stragglers | It would save about 1.3% of the nodes' CPU, for half a megabyte in each lane that is asked |
+
+## At the real size
+
+**The target is missed.** The model had none refused and a p99 of 204 ms, but its seed has a mild fault, and its panel is a third of a million's.
+
+Each pair of commits ran in turn on one machine of 32 cores, with the manual's command. The first pair's host was contended, and the later pairs had `--check-reports 0`. A star marks a run whose cores waited for the host for over 9 s in all.
+
+| seeds | commit | tickets refused | prompt acks' p99, s |
+| --- | --- | --- | --- |
+| 511 to 513 | `696cfdd0` | 98.9, 97.8, 98.1% | 35, 31, 15 |
+| | `49fae53f` | 98.0, 93.3, 80.2% | 28, 14, 2.3 |
+| 521 to 523, the last with a node paused | `23a42818`, with timers | 92\*, 21, 10% | 24, 0.8, 1.2 in the worst 5 s |
+| | the same with a census every 50 ms | 50, 28, 16% | 5.2, 2.6, 1.1 in the worst 5 s |
+| 524 to 526 | `49fae53f` | 92\*, 9, 28% | 23, 1.1, 1.0 in the worst 5 s |
+| | `af5bb5bc`, with timers | 66\*, 0, 48%\* | 16, 0.7, 2.2 in the worst 5 s |
+| 526 to 528, the last with a node killed | `9570a06a` | 27, 51\*, 37% | 1.6, 5.8, 3.9 |
+| | the same with pages at the usual copies, and not the leaders | 69, 57, 27% | 2.8, 6.9, 2.9 |
+
+The seed matters more than the commit, and on seed 526 no gain has been shown at all. Leaders did better than the usual copies in the two runs without a failure, and worse with one.
+Three verdicts were wrong with seed 521 and the census of 50 ms, and one with seed 524 on `49fae53f`. Reports were seconds behind in both, and the tickets were not kept.
+
+Wherever tickets were refused, the nodes, the edges and the load took 26 to 31 cores, and with most seeds the reports were behind from the storm's first seconds. So what is left is CPU during a hard fault.
+In the run with none refused, the p99 of 770 ms came from the first 5 s and from one later burst. Its other slices had 217 to 346 ms. Of its tickets 3.7% waited for their person's gathered reports, for 136 ms on average.
+
+What I would try next:
+
+- **Timelines.** In an overload with seed 526, making everybody's windows and counts was still a third of the lanes' work, for one timeline a second that mostly failed. They could be refused while reports are behind.
+- **The storm's first seconds.** All three copies of the home make the panel's windows and rasters at the first ticket. They could do so as a shared fault becomes known.
+- **The stages with a hard seed,** such as 527. Only milder or contended runs had them printed.
 
 ## What the panel has not replaced
 
