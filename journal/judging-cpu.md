@@ -41,6 +41,28 @@ A call went from 2.3 to 1.7 ms, and from 1,361 to 654 KB with the tape's own 70.
 Three changes were not timed by themselves. A neighbour on a page needs only its layout's columns, which are now known whatever its relay. A timeline reads a sender once for what it read three times.
 A typed ticket's other times take one round where their reports overlap, as in a storm they nearly all do.
 
+### In a cluster
+
+Less of that showed in a cluster. `10dc31c3` and `1039daf9` ran side by side, once, with the command below and `--node-flag=--lane-size=1300`, on a machine with eight times more to run than it had cores. The later one has other work on the rules too.
+
+| CPU-seconds for 837 tickets | before | after |
+| --- | --- | --- |
+| the gateways' handlers | 5.0 | 4.9 |
+| of that, finding episodes | 1.8 | 1.5 |
+| decoding pages | 2.0 | 1.8 |
+
+At six calls a second on each node, the reused memory is cold in the processor's caches, and much of it was allocated anew. Lanes so small also keep their long first pages for two sessions in five.
+So the tape flatters the gain, and no run has shown it at the storm's real size.
+
+## A wrong answer on the way
+
+```sh
+freezeframe bench --storm --keynote 2500 --participants 2500 --pack 20 --tickets 800 --backfill 6m --duration 80s --ramp 30s --warmup 15s --seed 314 --check-reports 0
+```
+
+Both builds gave about 125 of 837 first answers to the speaker's relay, by the branch `senders-relay-failed-viewers`, and a third run 188 of 843. So short a storm lets its incidents overlap.
+That relay flaps, and loses 27% to its viewers from 83.4 to 86.9 s and from 91.3 to 94.8 s. The speaker's uplink loses 54% from 85.0 to 98.7 s. The rows that set an uplink apart from its relay need the uplink to fail first. It is not mended.
+
 ## What did not pay, or was not built
 
 | | |
