@@ -131,17 +131,7 @@ func (x *raster) each(s *summary.Set, visit func(*summary.Intervals, *summary.In
 
 // noteMissing notes the rows that lack something of a set's.
 func (x *raster) noteMissing(s mapped) {
-	x.each(s.set, func(list *summary.Intervals, one *summary.Interval) {
-		var tick int
-		if list == &s.set.Watching {
-			tick = x.firstMissingOfRun(s, one)
-		} else {
-			tick = x.firstMissingOfMark(s, one)
-		}
-		if tick < pageLength {
-			x.noteStale(one.Slot, x.time(tick), 0)
-		}
-	})
+	x.eachMissing(s, func(slot uint32, tick int) { x.noteStale(slot, x.time(tick), 0) })
 }
 
 // noteChanges notes the rows that may lack something that an open set has added since so many changes, and returns how many there are now.

@@ -22,6 +22,7 @@ type canvas struct {
 	// brushes is by the stream of the present set.
 	brushes []brush
 	batch   summary.Batch
+	trail   trail
 }
 
 // mostCells is eight senders of a full lane, in 13 MB.
@@ -68,11 +69,7 @@ func (t *table) addAll(sets []mapped, admits func(*summary.Interval) bool, limit
 			}
 		})
 	}
-	columns := make([]*column, len(t.bySender))
-	for sender := range columns {
-		columns[sender] = &t.bySender[sender][0]
-	}
-	c.addMarks(t, columns, sets, wanted)
+	c.addMarks(t, t.nthColumns(0), sets, wanted)
 	// After a panic it may not be blank, so this is not deferred.
 	spareCanvases.Put(c)
 }
@@ -87,27 +84,75 @@ func (t *table) addColumns(j *judge, sets []mapped) {
 		}
 	}
 	c := spareCanvases.Get().(*canvas)
-	c.addMarks(t, columns, sets, func(one *summary.Interval) bool { return int(one.Slot) < len(t.views) })
+	c.addMarks(t, columns, sets, func(*summary.Interval) bool { return true })
 	spareCanvases.Put(c)
+}
+
+// eachMissing visits the rows that lack something of a set's, with the first tick on which they do. It may visit one several times.
+func (t *table) eachMissing(s mapped, visit func(row uint32, tick int)) {
+	c := spareCanvases.Get().(*canvas)
+	note := func(row uint32, tick int) {
+		if tick < pageLength {
+			visit(row, tick)
+		}
+	}
+	s.set.Watching.Batches(t.covers, &c.batch, func(runs []summary.Interval) {
+		for i := range runs {
+			if run := &runs[i]; int(run.Slot) < len(t.views) {
+				note(run.Slot, t.firstMissingOfRun(s, run))
+			}
+		}
+	})
+	for nth, columns := 0, t.nthColumns(0); columns != nil; nth, columns = nth+1, t.nthColumns(nth+1) {
+		c.paintMarks(t, columns, []mapped{s}, func(s mapped, mark *summary.Interval) { note(mark.Slot, t.firstMissingOfMark(s, mark)) })
+		for sender, known := range columns[:c.senders] {
+			c.wipe(sender, func(row uint32, one *trail) { note(row, known.firstMissing(row, one)) })
+		}
+	}
+	spareCanvases.Put(c)
+}
+
+// nthColumns returns, by sender, one of their columns or nil. It is nil if nobody has so many.
+func (t *table) nthColumns(nth int) (columns []*column) {
+	for sender, all := range t.bySender {
+		if nth < len(all) {
+			columns = lengthened(columns, len(t.bySender))
+			columns[sender] = &all[nth]
+		}
+	}
+	return columns
 }
 
 // addMarks fills an empty column of each sender for whom that is not nil. The table must have its views.
 func (c *canvas) addMarks(t *table, columns []*column, sets []mapped, wanted func(*summary.Interval) bool) {
+	c.paintMarks(t, columns, sets, func(s mapped, mark *summary.Interval) {
+		if wanted(mark) {
+			t.mark(mark.Slot, s, mark)
+		}
+	})
+	for sender, to := range columns[:c.senders] {
+		if to == nil {
+			continue
+		}
+		painted, graded := c.trailsOn(sender)
+		to.heads, to.grades = slices.Grow(to.heads, roomFor(painted)), slices.Grow(to.grades, roomFor(graded))
+		c.wipe(sender, to.add)
+		to.ordered = painted
+	}
+}
+
+// paintMarks paints the marks that are for those columns, and visits the ones of them that are not for the canvas.
+func (c *canvas) paintMarks(t *table, columns []*column, sets []mapped, odd func(mapped, *summary.Interval)) {
 	c.stretch(t)
 	for _, s := range sets {
 		c.chooseBrushes(t, columns, s)
 		s.set.Marks.Batches(t.covers, &c.batch, func(marks []summary.Interval) {
 			for rest := c.paint(&t.page, marks); len(rest) > 0; rest = c.paint(&t.page, rest[1:]) {
-				if mark := &rest[0]; wanted(mark) {
-					t.mark(mark.Slot, s, mark)
+				if int(rest[0].Slot) < c.rows {
+					odd(s, &rest[0])
 				}
 			}
 		})
-	}
-	for sender, to := range columns[:c.senders] {
-		if to != nil {
-			c.moveTo(to, sender)
-		}
 	}
 }
 
@@ -163,30 +208,31 @@ func (c *canvas) paint(p *page, marks []summary.Interval) []summary.Interval {
 	return nil
 }
 
-// moveTo adds a sender's trails to their column, in order of row, and wipes them off the canvas.
-func (c *canvas) moveTo(to *column, sender int) {
-	first, painted, graded := sender*c.rows, 0, 0
-	row := c.shades[first:][:c.rows]
-	for _, has := range row {
-		const stray = 1 << 1
-		painted, graded = painted+int(bit(has != 0)), graded+int(bit(has&^stray != 0))
+// trailsOn counts a sender's trails, and those of them that are more than stray losses.
+func (c *canvas) trailsOn(sender int) (all, graded int) {
+	const stray = 1 << 1
+	for _, has := range c.shades[sender*c.rows:][:c.rows] {
+		all, graded = all+int(bit(has != 0)), graded+int(bit(has&^stray != 0))
 	}
-	to.heads, to.grades = slices.Grow(to.heads, roomFor(painted)), slices.Grow(to.grades, roomFor(graded))
-	for i, has := range row {
+	return all, graded
+}
+
+// wipe takes a sender's trails off the canvas, and visits them in order of row.
+func (c *canvas) wipe(sender int, visit func(row uint32, one *trail)) {
+	first := sender * c.rows
+	for row, has := range c.shades[first:][:c.rows] {
 		if has == 0 {
 			continue
 		}
-		var one trail
+		c.trail, c.shades[first+row] = trail{}, 0
 		for ; has != 0; has &= has - 1 {
 			shade := bits.TrailingZeros8(has)
-			ticks := &c.ticks[shade][first+i]
-			one.addShade(shade, ticks[0], ticks[1])
+			ticks := &c.ticks[shade][first+row]
+			c.trail.addShade(shade, ticks[0], ticks[1])
 			*ticks = pageTicks{}
 		}
-		to.add(uint32(i), &one)
+		visit(uint32(row), &c.trail)
 	}
-	clear(row)
-	to.ordered = painted
 }
 
 func (t *trail) addShade(shade int, first, second Ticks) {

@@ -37,6 +37,29 @@ type tangle struct {
 	untidy bool
 }
 
+// fewToSearch is how many of a tangle's stints or trails are searched for one to join. An honest client's then seldom need a sort.
+const fewToSearch = 16
+
+func (s *tangle) addStint(more stint) {
+	for i := range s.stints[:min(len(s.stints), fewToSearch)] {
+		if known := &s.stints[i]; known.view == more.view {
+			known.ticks.join(&more.ticks)
+			return
+		}
+	}
+	s.stints, s.untidy = append(s.stints, more), true
+}
+
+func (s *tangle) addTrail(more *trail) {
+	for i := range s.trails[:min(len(s.trails), fewToSearch)] {
+		if known := &s.trails[i]; known.track == more.track && known.quiet == more.quiet {
+			known.join(more)
+			return
+		}
+	}
+	s.trails, s.untidy = append(s.trails, *more), true
+}
+
 var severalViews = view{subscription: ^uint32(0)}
 
 // reset empties the table, and keeps its memory.
@@ -94,8 +117,7 @@ func (t *table) attend(row uint32, s mapped, run *summary.Interval) {
 		t.views[row] = v
 		t.reported[row].add(first, second)
 	case only == severalViews:
-		s := t.several[row]
-		s.stints, s.untidy = append(s.stints, stint{v, pageTicks{first, second}}), true
+		t.several[row].addStint(stint{v, pageTicks{first, second}})
 	default:
 		if t.several == nil {
 			t.several = map[uint32]*tangle{}
@@ -127,8 +149,7 @@ func (t *table) mark(row uint32, s mapped, mark *summary.Interval) {
 	switch one, only := t.trailOf(s, mark), t.views[row]; {
 	case one.track == noTrack:
 	case only == severalViews:
-		whole := t.several[row]
-		whole.trails, whole.untidy = append(whole.trails, one), true
+		t.several[row].addTrail(&one)
 	default:
 		joined, columns := !one.quiet && t.joins(only, one.track), t.bySender[one.track.sender()]
 		for i := range columns {
