@@ -96,6 +96,7 @@ Their figures cannot be measured again on the very same code.
 - [rasters](rasters.md): Rasters make a probe cheap when no other ticket shares it. *Partly superseded by [totals-by-story](totals-by-story.md).*
 - [totals-by-story](totals-by-story.md): A lane adds up groups of like sessions, and not each member. *Partly superseded by [kept-counts](kept-counts.md).*
 - [kept-counts](kept-counts.md): A raster outlives seals and keeps its counts, since a storm asks few distinct probes.
+- [fewer-rasters](fewer-rasters.md): One raster serves all of a page's probes, and is filled outside the lane's lock.
 - [reads-without-a-leader](reads-without-a-leader.md): A ticket reads from any two copies, without the leader.
 - [owners-of-votes](owners-of-votes.md): A ticket asks the owner of a relay's votes, and not every shard.
 - [ticket-cpu](ticket-cpu.md): Where a ticket's CPU goes.

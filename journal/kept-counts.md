@@ -106,5 +106,7 @@ I broke the upkeep in nine ways. The tests missed three: two now have tests of t
 
 ## What is left
 
+[A later entry](fewer-rasters.md) goes on from here.
+
 Making a raster still holds the lane's lock, for about 10 ms, and the longest question of a replay took 80 ms.
 A third of the counts are of probes that reach the present, where every row changes between two askings. A third of the probes' time is now upkeep, which does not grow with the tickets.
