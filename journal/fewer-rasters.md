@@ -3,7 +3,7 @@
 ## The problem
 
 After [kept counts](kept-counts.md) the lanes' answers were still over half of the nodes' CPU in the real storm on 60,000, and making a raster held up `Apply`.
-The aim was 3 ms a ticket for all of the lanes' work. **This entry does not reach it.** It about halves the probes' part.
+The aim was 3 ms a ticket for all of the lanes' work. **This entry does not reach it.** Random probes of one lane take half of what they did, but a small real storm's only an eighth less.
 
 I logged every count and raster in a real cluster, on a busy machine:
 
@@ -50,6 +50,23 @@ The next table is of one lane of 8,000 viewers, with seed 77. It was asked 32 ra
 | --- | --- | --- | --- | --- | --- |
 | before | 1.72 | 2.24 | 1.68 | 1.70 | 1.61 |
 | after | 0.91 | 1.38 | 0.88 | 0.90 | 0.87 |
+
+A small real storm gains far less, as its rasters always fitted the cache and counts are its largest part. These are single runs side by side, with other changes between the builds too. The earlier build refused 56 of the 2,428 tickets, and the later none.
+
+```sh
+freezeframe bench --storm --keynote 8000 --participants 8000 --pack 20 --tickets 2000 --ramp 25s --warmup 10s --duration 100s --slice 10s --backfill 2m --seed 13400001 --check-reports 0 --profiles DIR
+```
+
+| CPU-seconds of the nodes | before | after |
+| --- | --- | --- |
+| making rasters and their columns, and lone scans | 3.2 | 0.8 |
+| following seals | 1.4 | 0.8 |
+| following reports | 5.3 | 4.3 |
+| counts | 9.9 | 10.5 |
+| all probes and moments | 23.0 | 20.1 |
+| the nodes' memory, GiB | 1.76 | 1.49 |
+
+So **the benchmark's gain on a count did not show in a cluster**, and I did not find out why. A quarter of the counts' time there is for the few sessions that had several views, which are judged one by one.
 
 **The gain at full size was not measured.** I repeated the first command twice. Both times other work left the nodes about 2 of their 10 cores or fewer, and most tickets were refused.
 
