@@ -62,6 +62,8 @@ With 800,000 participants, on a machine too busy to carry them, adding up still 
 - A hedge asked a second copy after 20 to 100 ms, and a second copy of the owner then gathered pages of its own. Such questions now leave a copy only if it is stuck.
 - Every gateway searched for cohorts itself once the searcher had taken a second.
 
+The first and the last were in that run already. The other two together took adding up from 6.1% to 3.2%, and cohorts from 1.5% to 1.1%, in one more such run.
+
 The monitor's readings of all rooms now also take turns, in a share of [the cores](../docs/limits.md#cores).
 
 ## The monitor among a hundred shards
@@ -74,5 +76,5 @@ A shard that stays silent still stops them, and must. A session on it may report
 ## Left
 
 - A room that has votes in memory costs about 0.6 µs for each page and gathering, with no hot spot. Masks of the calm seconds might halve that, at the price of a second way to add up.
-- A control that is not chronic still reads every total. Among ten million, with pools, adding up still took 12.6% of the nodes' CPU. That was before the changes against overload. The target of 3% for all this work has not been shown at the peak.
+- A control that is not chronic still reads every total. Among ten million, with pools, adding up still took 12.6% of the nodes' CPU. That was before the changes against overload. With 800,000, all this work takes about 4.5%, so the target of 3% is missed. It was not measured at the peak.
 - Registrations still pass the hubs by, and commands still grow as edges times shards.
