@@ -41,8 +41,11 @@ The plan was to divide load by speed, and even that out. A flag is cruder, since
 | leader, and so the coder of blocks | the node counts as unfit, as with a wrong clock. It still leads where no other can |
 | usual reader, judge of a room's tickets, owner of votes | it is left out of a shard's near copies |
 | hub | it is ranked last |
-| new clients | three of four are turned away. All would lock out a client that has no way to another gateway |
+| an edge's new clients | three of four are turned away. All would lock out a client that has no way to another gateway |
 | copies | after 10 minutes it keeps a share that fits its speed. With none, nothing would show that it is still slow |
+
+At first a slow node turned new clients away too. The drill `slow` then found the allowance still standing 45 s after the fault: a gateway that turns clients away counts as shut, and the map calls a node slow for five minutes more.
+An edge goes by its latest samples, and stops within two seconds of its recovery.
 
 ## Results
 

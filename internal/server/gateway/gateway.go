@@ -192,9 +192,7 @@ func (f *gateway) serve(ctx context.Context, socket net.Listener, member *node.N
 	sleepers := waking.NewSleepers()
 	newcomers := &slowDoor{slow: func() bool {
 		others, _ := state.contact.Others()
-		own := f.Speed.Speed()
-		stillSlowNode := own.Slow(1) && member.Slow() // the map holds to that for minutes afterwards
-		return stillSlowNode || slowerThanOthers(own, others)
+		return slowerThanOthers(f.Speed.Speed(), others)
 	}}
 	port := listener.New(listener.Config{
 		Batcher: batcher, Handler: cut.tell(routes), Ready: state.takesStreams, TooSlow: newcomers.turnsAway, CutOff: state.contact.CutOff, SharedCut: cut.shared, Edge: member.Watch == nil,

@@ -243,12 +243,6 @@ func (n *Node) join(ctx, running context.Context, config Config) (err error) {
 	return nil
 }
 
-// Slow reports whether this is a node that the map calls slow.
-func (n *Node) Slow() bool {
-	m, _ := n.Route.Map()
-	return n.server != nil && m.SlowAt(n.server.Addr())
-}
-
 // admit lets a router's request through to replica or known.
 func (n *Node) admit(cluster uint64) error {
 	host := n.host.Load()
