@@ -102,3 +102,8 @@ In the middle run three nodes were called slow and gave up their leads. Their ho
 The prompt acks say little, since in each run some machine of the load was itself starved, and an ack's wait counts from when its report was due.
 
 With the judges at the home, those three nodes were behind with applying for 35 to 53 s of the run, and most others for under 20. Six other judges halved the refusals, and one slice of 10 s had only five. So they are now the rule from twelve nodes on.
+
+## Does the storm among 1.5 million hold now?
+
+Since the first try, controls, probes, the rules and applying have become cheaper, and one stall no longer costs a room its turns. The cluster is the same three servers, held to 5 cores each, and four machines for the load and the edges.
+If the standard mix holds, one more run loses a machine, and one has the wide mix.
