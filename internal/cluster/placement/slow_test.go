@@ -46,6 +46,9 @@ func TestANodeIsSlowOnlyBesideOthersThatAreWell(t *testing.T) {
 		"a crowded machine":            {steadySpeeds(0.13, 0.28, 0.3), nil},
 		"starved on a crowded machine": {steadySpeeds(0.07, 0.27, 0.29), []NodeID{1}},
 		"a pause":                      {Speeds{1: {Best: 1, Median: 0.2}, 2: {Best: 1, Median: 1}, 3: {Best: 1, Median: 1}}, nil},
+		"the first to see a shared load": {
+			Speeds{1: {Best: 0.2, Median: 0.2}, 2: {Best: 1, Median: 0.2}, 3: {Best: 1, Median: 0.2}}, nil,
+		},
 	} {
 		var got []NodeID
 		for _, slow := range new(SpeedWatch).Judge(clusterOf(len(c.speeds)), c.speeds, time.Unix(0, 0)) {
