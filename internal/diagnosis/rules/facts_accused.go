@@ -75,6 +75,11 @@ func restsOnOwnStream(f *facts) bool {
 // restsOnItsViewers: what accuses the sender's relay is that it failed its own viewers, which does not show that it lost the sender's packets.
 func restsOnItsViewers(f *facts) bool { return f.found.branch == branchItsViewers }
 
+// restsOnTwoFaults: the uplink is blamed though its relay failed too, as the two were told apart.
+func restsOnTwoFaults(f *facts) bool {
+	return f.found.branch == branchUplinkFirst || f.found.branch == branchUplinkAlone
+}
+
 func blamesDecoder(f *facts) bool { return f.found.rule == ruleDecoder }
 
 func blamesStoppedRelay(f *facts) bool { return f.found.rule == ruleRelayStopped }

@@ -17,9 +17,7 @@ import (
 
 // sendersFaultCameFirst: most of that sample lost this sender while they still got the others well, and lost those only later.
 func sendersFaultCameFirst(f *facts) bool {
-	// A line that fails can hold its sender's reports up.
-	lineMayHaveFailed := sendersLineFailed(f) || !f.sender.Complete
-	if !senderOnOtherRelay(f) || !lineMayHaveFailed || !sendersRelaysViewersAloneLostAnother(f) {
+	if !uplinkMayBeASecondFault(f) || !sendersRelaysViewersAloneLostAnother(f) {
 		return false
 	}
 	var first votes
@@ -34,6 +32,51 @@ func sendersFaultCameFirst(f *facts) bool {
 		}
 	}
 	return first.hit >= episode.Several && first.most()
+}
+
+// uplinkMayBeASecondFault: the sender's line may have failed, and the viewer is out of reach of what its relay does to its own viewers.
+func uplinkMayBeASecondFault(f *facts) bool {
+	// A line that fails can hold its sender's reports up.
+	lineMayHaveFailed := sendersLineFailed(f) || !f.sender.Complete
+	return senderOnOtherRelay(f) && lineMayHaveFailed
+}
+
+// sendersFaultRanAlone: for some seconds of the episode, most of that sample lost this sender while they got the others well.
+// It does not matter whether those came before the relay's failure, after it or between its bouts.
+func sendersFaultRanAlone(f *facts) bool {
+	return f.mostTimesPass(func(aloneMs, _ int64) bool { return aloneMs > sameStartMs })
+}
+
+// sendersFaultRanMostlyAlone: it did so for far longer than they lost the others, so the uplink cost more even if the relay took that time over.
+func sendersFaultRanMostlyAlone(f *facts) bool {
+	const timesAsLong = 2
+	return f.mostTimesPass(func(aloneMs, othersMs int64) bool { return aloneMs >= max(lingersMs, timesAsLong*othersMs) })
+}
+
+// mostTimesPass holds each of the sample to a test of how long in the episode they lost only this sender, and how long the others.
+func (f *facts) mostTimesPass(passes func(aloneMs, othersMs int64) bool) bool {
+	if !uplinkMayBeASecondFault(f) {
+		return false
+	}
+	var sample votes
+	for _, p := range f.peerLinks(f.sender.Relay) {
+		var aloneMs, othersMs int64
+		for _, r := range f.fromTheStart(p.Reports()) {
+			switch {
+			case r.Interval().From >= f.CoreSpan().To:
+			case f.lostOnlyTheSender(r):
+				aloneMs += r.Interval().Length()
+			case f.lostTheOthers(r):
+				othersMs += r.Interval().Length()
+			}
+		}
+		if passes(aloneMs, othersMs) {
+			sample.hit++
+		} else {
+			sample.spared++
+		}
+	}
+	return sample.hit >= episode.Several && sample.most()
 }
 
 // sendersLineFailed: the sender lost packets. An outage is booked only once it is over, and until then their unanswered checks show it.
@@ -59,13 +102,28 @@ func sendersFaultEndedApart(f *facts) bool {
 // relayFailedAnotherWay: that sample lost far less of the other senders than this episode lost, or far more.
 // A relay that had taken over from the uplink would have failed this stream about as it failed those, so the uplink's fault went on.
 func relayFailedAnotherWay(f *facts) bool {
-	// With heavierBy points more loss than the relay's, the uplink cost more however early the relay took over.
 	// A relay that loses packets both ways takes up to twice as much from its own viewers, which is less than lighterOneIn.
-	const heavierBy, lighterOneIn = 20, 3
-	relays, known := f.harmToOthersOn(f.sender.Relay)
-	heavier := f.HarmPercent >= relays+heavierBy
+	const lighterOneIn = 3
+	relays, known := f.relaysHarm()
 	lighter := lighterOneIn*f.HarmPercent < relays && !unfinished(f)
-	return known && !vaguelyTimed(f) && !f.Coarse && (heavier || lighter)
+	return known && lighter || relaysFailureDoesNotFit(f)
+}
+
+// relaysFailureDoesNotFit: this episode lost far more than that sample lost of the others, or the stream kept coming while they were cut off.
+// Unlike a lighter loss, neither can come of a relay that fails both ways for only a part of the episode.
+func relaysFailureDoesNotFit(f *facts) bool {
+	// With heavierBy points more loss than the relay's, the uplink cost more however early the relay took over.
+	const heavierBy = 20
+	relays, known := f.relaysHarm()
+	heavier := f.HarmPercent >= relays+heavierBy
+	keptComing := !f.Outage && !nothingCame(f) && f.HarmPercent+2*heavierBy <= relays
+	return known && (heavier || relays >= wholePercent && keptComing)
+}
+
+// relaysHarm is what the sender's relay took of the others from its sample. It is unknown if the episode is timed too roughly to compare the two.
+func (f *facts) relaysHarm() (percent int64, known bool) {
+	percent, known = f.harmToOthersOn(f.sender.Relay)
+	return percent, known && !vaguelyTimed(f) && !f.Coarse
 }
 
 // harmToOthersOn is the percent of speech or packets that a relay's sample lost of the other senders during the episode, while it lost them.

@@ -70,7 +70,7 @@ func (f *facts) signOfWork() sign {
 	switch {
 	case sendersRelayServedOthers(f), sendersRelayNamed(f) && (sendersRelayLetOthersOut(f) || senderAtSameRelay(f) && gotOthersAsWitnessesDid(f)):
 		return otherStreams
-	case f.found.branch == branchUplinkFirst:
+	case restsOnTwoFaults(f):
 		return otherStreams
 	case senderUnplaced(f):
 		return noSign

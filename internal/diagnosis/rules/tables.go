@@ -13,6 +13,7 @@ const (
 	branchBystandersHit = "bystanders-hit"
 	branchKeptPace      = "sender-kept-pace"
 	branchMuchOfRelay   = "much-of-relay"
+	branchUplinkAlone   = "uplink-without-its-relay"
 	branchUplinkFirst   = "uplink-before-its-relay"
 	branchGotIt         = "senders-relay-got-it"
 	branchEitherEnd     = "other-relays-hit-too-at-both-ends"

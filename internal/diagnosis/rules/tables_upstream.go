@@ -23,6 +23,7 @@ var upstream = table{
 		{"senders-relay-failed-part", all{sendersLostTogether, sendersRelayFailedItsViewers}, blame(sendersRelay), ruleSenderRelay},
 	}},
 	{all{everybodyHit, sendersRelayNamed, not(sendersRelayLetOthersOut)}, []row{
+		{branchUplinkAlone, all{sendersRelayFailedItsViewers, sendersLineFailed, anyOf(sendersFaultRanMostlyAlone, allOf(sendersFaultRanAlone, relayFailedAnotherWay))}, blame(sendersUplink), ruleUplink},
 		{branchItsViewers, all{sendersRelayFailedItsViewers}, blame(sendersRelay), ruleSenderRelay},
 	}},
 	// If other rooms date a failure of the relay and it was not convicted above, these are the marks of that lesser fault.

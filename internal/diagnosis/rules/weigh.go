@@ -147,8 +147,8 @@ func (f *facts) weighRivals() result {
 		if s == &nearRelaySuspect && accused == uplink && failureSparedTheWayIn(f) {
 			continue
 		}
-		// Nor do the marks that it left in this room, once it is seen to have begun later and ended apart.
-		if s == &sendersRelaySuspect && f.found.branch == branchUplinkFirst {
+		// Nor do the marks that it left in this room, once it is seen to have been a second fault, and the lesser.
+		if s == &sendersRelaySuspect && restsOnTwoFaults(f) {
 			continue
 		}
 		if doubt.branch == "" {
