@@ -61,7 +61,7 @@ freezeframe bench --storm --keynote 2500 --participants 2500 --pack 20 --tickets
 ```
 
 Both builds gave about 125 of 837 first answers to the speaker's relay, by the branch `senders-relay-failed-viewers`, and a third run 188 of 843. So short a storm lets its incidents overlap.
-That relay flaps, and loses 27% to its viewers from 83.4 to 86.9 s and from 91.3 to 94.8 s. The speaker's uplink loses 54% from 85.0 to 98.7 s. The rows that set an uplink apart from its relay need the uplink to fail first. It is not mended.
+That relay flaps, and loses 27% to its viewers from 83.4 to 86.9 s and from 91.3 to 94.8 s. The speaker's uplink loses 54% from 85.0 to 98.7 s. The rows that set an uplink apart from its relay needed the uplink to fail first. [That is mended](bugs/first-answers-in-a-storm.md#an-uplink-that-fails-during-a-bout-of-its-relay).
 
 ## What did not pay, or was not built
 

@@ -41,6 +41,36 @@ With 20 points more, the uplink is the costlier however early a relay took over.
 
 The order was asked only if the sender's reports showed a loss, so the relay was blamed while a bad uplink held them up. That was 21 tickets of background tabs in one storm. A missing account now leaves both named.
 
+## An uplink that fails during a bout of its relay
+
+In [a storm of 80 s](../judging-cpu.md#a-wrong-answer-on-the-way), 15 to 22% of the first answers blamed a speaker's relay. It flapped, and the speaker's uplink began to lose 54% inside a bout.
+The rows above ask which failed first. But the order is only one sign of two faults: any seconds in which the sample loses this sender and gets the others well are such a sign, wherever they lie.
+
+So before a relay is blamed on another relay's ticket for having failed its own viewers, that sample is read.
+
+| what it shows | the verdict |
+| --- | --- |
+| The sender alone was lost for at least 3 s, and twice as long as the others | the uplink |
+| The sender alone was lost for over 1.2 s, and the two lost very different shares | the uplink |
+| The sender alone was lost for over 1.2 s, and no more is known | both are named |
+| There are no such seconds, but the episode lost 20 points more, or the stream kept coming while the sample was cut off | both are named |
+
+The uplink is blamed only if the sender's own reports show that it failed. A lighter loss alone raises no doubt, since a relay that flaps in both directions gives that too.
+
+These are storms of 80 s in which an uplink begins to fail during a fault of its own relay, or under a second before. The counts are of all tickets with a clear truth, also of those whose person is offline, and both builds judged the same state.
+
+| storms | asked | right | `inconclusive` | a lesser episode | wrong |
+| --- | --- | --- | --- | --- | --- |
+| 50 of 700 viewers, from seed 13,700,000, tuned on | at once | 1,189 to 1,233 | 404 to 413 | 19 | 58 to 5 |
+| | with all reports in | 462 to 490 | 44 to 50 | 5 | 38 to 4 |
+| 45 of 1,100 viewers, from seed 13,740,000, held out | at once | 849 to 874 | 472 to 463 | 9 | 17 to 1 |
+| | with all reports in | 358 to 381 | 77 to 64 | 2 | 11 to 1 |
+
+No right answer was lost. Nothing changed in 25 short storms that were not picked for the pair, in 2,836 tickets of the simulator's groups from seed 13,720,000, or in a wide mix.
+One of the 150 random scripts of the version's test changed. It has a crashed sender among viewers who lie, and a false finding against their relay no longer casts doubt on a false one against a downlink.
+
+What is still wrong is in two storms. In one the relay fails twice, and so for nearly all of the uplink's time. In the other the two lose 56 and 58%, and I did not trace it.
+
 ## Gains
 
 These are online tickets, with clients that gather their healthy reports. Each ticket is put off by up to 7 s, so that many share one state of the room, and its person's gathered reports are fetched first.
