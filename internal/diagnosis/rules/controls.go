@@ -108,7 +108,28 @@ func (f *facts) control(relay string) relayvote.Control {
 	if remembered(f.acquittedInRoom, relay, f.roomAcquits) {
 		return relayvote.Widespread
 	}
-	return f.further.controls[f.subject(relay)]
+	control := f.further.controls[f.subject(relay)]
+	if control == relayvote.Widespread && relay == f.Link.Relay {
+		return f.acquittalBesideNeighbours()
+	}
+	return control
+}
+
+// acquittalBesideNeighbours holds the acquittal of the viewer's relay against this room. The totals count any trouble, whichever stream it took,
+// so other faults can make the other relays look as bad. They explain nothing if the viewer's neighbours lost a stream that those relays got well.
+func (f *facts) acquittalBesideNeighbours() relayvote.Control {
+	neighbours, elsewhere := f.frozeTogether(f.From, on(f.Link.Relay)), f.elsewhere()
+	crowdHit := f.crowdFrozeTogether(f.From, f.Link.Relay)
+	allHit := neighbours.hit >= episode.Several && neighbours.atLeast(wholePercent)
+	calmElsewhere := elsewhere.spared >= episode.Several && !elsewhere.atLeast(2*privatePercent)
+	switch {
+	case crowdHit && allHit && calmElsewhere && elsewhere.spared >= clearingWitnesses:
+		// A provider that filled the relay would have had a few of so many.
+		return relayvote.Confined
+	case calmElsewhere && (allHit || crowdHit && neighbours.most()), crowdHit && allHit && elsewhere.cleared():
+		return relayvote.Echoed
+	}
+	return relayvote.Widespread
 }
 
 // acquitted reports whether a part is a relay whose people fared no worse than those on the others.

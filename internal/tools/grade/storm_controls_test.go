@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/tools/sim/mix"
 	"example.com/freezeframe/internal/tools/sim/truth"
 	"example.com/freezeframe/internal/tools/sim/world"
@@ -15,9 +14,6 @@ import (
 func TestTwoFailingUplinksAcquitNoRelayThatLosesAThirdSpeaker(t *testing.T) {
 	t.Parallel()
 	skipIfShort(t)
-	if knownbug.Expect(t, "viewer-widespread") {
-		return
-	}
 	const start, seats, asker = 1_799_582_634_000, 1000, 964
 	m, err := mix.New(mix.Config{
 		Seed: 13600003, Twist: mix.Steps, Seats: 3000, Keynote: 3000, Start: start, KeynoteStart: start - 120_000,
@@ -34,7 +30,7 @@ func TestTwoFailingUplinksAcquitNoRelayThatLosesAThirdSpeaker(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if v.Side == verdict.Viewer {
+	if v.Side != verdict.Relay || v.Culprit != "gru-10000-10" {
 		t.Errorf("[%s] %s The culprit is the viewer's relay", v.Rule, v.Sentence)
 	}
 }
