@@ -99,8 +99,11 @@ func needsControl(rooms *relayvote.Finding) bool {
 	if rooms == nil || rooms.Outright() {
 		return false
 	}
-	hit := max(rooms.RoomsHit, rooms.Alike, rooms.InStep)
-	return rooms.SinglesOut || stat.Percent(hit, rooms.Rooms) >= alikePercent
+	return rooms.SinglesOut || manyRoomsHit(rooms)
+}
+
+func manyRoomsHit(rooms *relayvote.Finding) bool {
+	return stat.Percent(max(rooms.RoomsHit, rooms.Alike, rooms.InStep), rooms.Rooms) >= alikePercent
 }
 
 // control is Confined until it has been read, unless the room is so large that it is its own control.
@@ -127,6 +130,9 @@ func (f *facts) acquittalBesideNeighbours() relayvote.Control {
 		// A provider that filled the relay would have had a few of so many.
 		return relayvote.Confined
 	case calmElsewhere && (allHit || crowdHit && neighbours.most()), crowdHit && allHit && elsewhere.cleared():
+		return relayvote.Echoed
+	case allHit && elsewhere.hit == 0 && f.further.seldomHit[f.subject(f.Link.Relay)]:
+		// The room has few witnesses on other relays. But a provider that has so few of this relay's people seldom has all of one room's.
 		return relayvote.Echoed
 	}
 	return relayvote.Widespread
@@ -198,7 +204,7 @@ func (q *evaluation) fetchControls() error {
 		case failedAudienceMeanwhile(key, rooms):
 			control = relayvote.Echoed
 		default:
-			e.rooms[key] = rooms.Acquitted()
+			e.rooms[key], e.seldomHit[key] = rooms.Acquitted(), rooms.Rooms > 0 && !manyRoomsHit(rooms)
 		}
 		e.controls[key] = control
 	}

@@ -20,6 +20,8 @@ type furtherEvidence struct {
 	everyRelay relayvote.Others
 	rooms      map[subject]*relayvote.Finding
 	controls   map[subject]relayvote.Control
+	// seldomHit has the acquitted relays of whose other rooms hardly any were hit.
+	seldomHit  map[subject]bool
 	peers      map[subject][]episode.PeerLink
 	viewers    map[subject]map[string]episode.Viewers
 	attendance map[*episode.Group]map[episode.Audience]episode.Attendance

@@ -56,7 +56,7 @@ func firstBlame(findings []*finding) verdict.Blame {
 func (q *evaluation) aside() *evaluation {
 	aside := *q
 	e := &aside.further
-	e.rooms, e.controls = maps.Clone(e.rooms), maps.Clone(e.controls)
+	e.rooms, e.controls, e.seldomHit = maps.Clone(e.rooms), maps.Clone(e.controls), maps.Clone(e.seldomHit)
 	e.peers, e.viewers, e.attendance = maps.Clone(e.peers), maps.Clone(e.viewers), maps.Clone(e.attendance)
 	return &aside
 }
