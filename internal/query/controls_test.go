@@ -87,6 +87,18 @@ func TestARelayIsBlamedThoughAStrangerSharesItsTotal(t *testing.T) {
 	}
 }
 
+// Each relay failed all its ten rooms. A fifth of the rooms that have a relay to themselves are in trouble at any time, and no more were then.
+func TestARelayIsBlamedInARestlessFleet(t *testing.T) {
+	for opened, from := range map[string]int64{"1799582594745": 1799582606000, "1799582137694": 1799582114000} {
+		room, relay := "faults-1-calla-"+opened, "shared-1-"+opened
+		rooms, _, _ := exportOf(t, "testdata/restless-fleet-"+opened+".jsonl.gz", room)
+		span := clock.Span{From: from, To: from + 10_000}
+		if v := orPanic(rooms.Service().Verdict(t.Context(), room, "u-1", span, query.Options{})); v.Culprit != relay {
+			t.Errorf("the verdict is %q", v.Sentence)
+		}
+	}
+}
+
 // A busy, healthy relay would thin out the trouble of one that fails its viewers in turn.
 func TestAChronicRelayIsBlamedThoughAStrangerSharesItsTotal(t *testing.T) {
 	const path, relay = "../../internal/tools/grade/testdata/cases/model-relay-chronic/recording.jsonl.gz", "lon-2"

@@ -147,7 +147,7 @@ func compareTotals(q Question, reads Seconds, totals []Tally) Control {
 func (s *survey) control(provider float64, tooSoon bool) Control {
 	mayAcquit := !tooSoon && s.hasStrangers() && s.someKeptStep() && !s.mayBeAPair()
 	switch {
-	case s.sparedNobody() && s.onlyOwnFaultsEchoed():
+	case s.sparedNobody() && (s.onlyOwnFaultsEchoed() || s.unrest.wasAsUsual()):
 		return Confined
 	case provider >= s.chanceToAcquit() && mayAcquit:
 		return Widespread

@@ -188,6 +188,7 @@ type survey struct {
 	own     toll
 	flicker float64
 	others  []echo
+	unrest  unrest
 }
 
 // surveyOf reads the totals of some seconds, among which are an episode's. It is nil if the accused relay has no votes in those.
@@ -221,12 +222,18 @@ func surveyOf(relay string, totals []Tally, reads, episode Seconds) *survey {
 	if !s.own.isOutright() {
 		s.own = s.own.less(background(own))
 	}
+	var others []series
 	for i, total := range totals {
-		other := series(total.Counts)
-		if rise := other.during(first, next).less(background(other)); i != at && rise.rooms > 0 {
+		if i != at {
+			others = append(others, total.Counts)
+		}
+	}
+	for _, other := range others {
+		if rise := other.during(first, next).less(background(other)); rise.rooms > 0 {
 			s.others = append(s.others, other.echoOf(rise, edges))
 		}
 	}
+	s.unrest = unrestOf(own, others, calmUntil, first, next)
 	return s
 }
 
