@@ -74,6 +74,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [A sender's count of lost packets was taken for their uplink's](senders-count-taken-for-the-uplink.md).
 - [A raster forgot the stragglers of a small block](raster-forgets-small-block.md).
 - [A relay answered for the rooms of another that had the same total](stranger-in-a-total.md).
+- [A relay was doubted for the trouble that a restless fleet always has](restless-fleet.md).
 
 ## Finality and the lateness allowance
 
