@@ -65,6 +65,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [The fixes for cohorts brought in two wrong blames](acquittal-convicts-others.md).
 - [Wrong verdicts that a second model still finds](mirror-images.md).
 - [False incidents in a provider's fault, and a relay beside few rooms](acquittals-and-few-rooms.md).
+- [Trouble elsewhere acquitted a relay that had failed](acquitted-by-other-trouble.md).
 - [A sender's thin loss seemed to be over, at some times of day](thin-loss-seemed-over.md).
 - [Wrong and undecided first answers in a storm](first-answers-in-a-storm.md).
 - [A background tab's minute was judged as one episode](background-tabs.md).
