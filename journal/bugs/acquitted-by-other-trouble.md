@@ -33,7 +33,7 @@ That some neighbours were hit cannot be enough, since a provider hits neighbours
 | 19,594 in the standard mix, with every control forced to acquit: right, wrong | 19,446, 125 | 19,505, 7 |
 
 The providers are `shared-cohorts`, `cohorts`, `shared-providers` and `shared-few-controls` on six seeds from 13,900,100. The lost answers are now `inconclusive`, and are of providers that had most of one relay's viewers in a room.
-The storms have seeds from 13,901,000, and were graded before the first table had its last row. That row removed 17 of the wrong answers in the mix, and cost no right one on the providers.
+The storms have seeds from 13,901,000, and were graded before the first table had its last row. With it, none of 3,167 tickets in 95 storms from 13,920,000 changed either. That row removed 17 of the wrong answers in the mix, and cost no right one on the providers.
 The mix has 30,000 seats and seed 13,910,001, and its rooms were made to share 30 relays or fewer. Its last seven wrong answers come from other rules, and are wrong with the true controls too.
 
 ## What is left
