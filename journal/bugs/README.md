@@ -65,6 +65,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [The fixes for cohorts brought in two wrong blames](acquittal-convicts-others.md).
 - [Wrong verdicts that a second model still finds](mirror-images.md).
 - [False incidents in a provider's fault, and a relay beside few rooms](acquittals-and-few-rooms.md).
+- [Trouble elsewhere acquitted a relay that had failed](acquitted-by-other-trouble.md).
 - [A sender's thin loss seemed to be over, at some times of day](thin-loss-seemed-over.md).
 - [Wrong and undecided first answers in a storm](first-answers-in-a-storm.md).
 - [A background tab's minute was judged as one episode](background-tabs.md).
@@ -74,6 +75,7 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 - [A sender's count of lost packets was taken for their uplink's](senders-count-taken-for-the-uplink.md).
 - [A raster forgot the stragglers of a small block](raster-forgets-small-block.md).
 - [A relay answered for the rooms of another that had the same total](stranger-in-a-total.md).
+- [A relay was doubted for the trouble that a restless fleet always has](restless-fleet.md).
 
 ## Finality and the lateness allowance
 
