@@ -107,3 +107,28 @@ With the judges at the home, those three nodes were behind with applying for 35 
 
 Since the first try, controls, probes, the rules and applying have become cheaper, and one stall no longer costs a room its turns. The cluster is the same three servers, held to 5 cores each, and four machines for the load and the edges.
 If the standard mix holds, one more run loses a machine, and one has the wide mix.
+
+### Not yet
+
+The code was `126c84eb`, and the seed 6302. The second run had another machine in place of the slow one.
+
+| | one host kept half of its machine's time | no host kept over a fifth |
+| --- | --- | --- |
+| right at once | 61.5% | not known |
+| wrong | none | not known |
+| calls with no verdict, as the load counts them | 49% | not known |
+| requests that the nodes refused, by their metrics | 55% | 30% |
+| times that reports were refused in the storm | none | not known |
+| cores of the nodes before the storm, and in it | 8 and 11 to 12 | 8 and 12 to 13 |
+
+The slow node was called slow, and the other two then ran at 4.5 of their 5 cores. Totals and cohorts were down from 27 to 6% of the nodes' CPU. Applying took 27%, sealing 15%, the lanes' answers 19% and judging 3%.
+
+I lost the second run's own figures. I had turned the check of digests on, and each of the four parts then waited for an export of the keynote's 49 million reports, which the nodes had not finished after ten minutes. The benchmark prints nothing until its checks have ended.
+In the first run, the check of the keynote's coverage gave up before the room was final.
+
+## What to try next
+
+- **Tickets are sure of one core in five.** The lanes' answers got about 0.9 cores on each of the two good nodes, which is their sure share, while seals took 0.8. The storm needs about 2.5 in all. Seals could wait for a storm's peak to pass.
+- **The reports cost 5.3 µs each on the nodes,** and [that profile is flat](cost-of-a-report.md). Fewer copies that apply, or seals half as often, are untried.
+- **The load's own machines are sometimes starved,** so prompt acks cannot be read from these runs. The ticks' lateness should be kept by part.
+- **No run of this code has lost a machine or a zone, or had regions.**

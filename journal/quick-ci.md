@@ -36,3 +36,7 @@ The first whole runs also found what the packages' own tests had not: a data rac
 ## What is left
 
 The sleeps in `internal/server/node` and `internal/cluster/membership` stay. Most are the length of a fault, or a time in which a wrong step could be taken, and both packages end well before the race detector does. The next gain is in the race detector's pure packages, which have no threads of their own to check.
+
+## The chart's tests raced for their tools
+
+One run failed because `scripts/image` found no certificates. Three of the chart's tests run it at once, and its first run installs the tools. Another saw `crane` in place, and went on before the rest was. The tests now take turns there.

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 )
 
@@ -25,8 +26,13 @@ func fromPage(t *testing.T, words string) string {
 	return ""
 }
 
+// releasing keeps the tests from running scripts/image at once. Its first run installs tools, which a second would find half there.
+var releasing sync.Mutex
+
 // release puts the binary, the image and the chart where a user has them.
 func (p *platform) release() {
+	releasing.Lock()
+	defer releasing.Unlock()
 	root, err := filepath.Abs("../..")
 	p.check(err)
 	build := exec.CommandContext(p.Context(), "bash", "-euc", `mkdir "$0/dist" && ln -s "$PWD/deploy" "$0/deploy"
