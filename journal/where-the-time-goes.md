@@ -139,14 +139,62 @@ The two builds ran alternately on one idle machine, under the same load program,
 | wrong | none | none |
 | calls with no verdict | 70, 78, 85% | none |
 | times that reports were refused | 3,558, 28,553, 12,167 | none |
+| a typical first answer | | 15, 15, 21 ms |
 | the slowest 1% | refused | 100, 166, 344 ms |
+| the same where the person's reports were acknowledged | | 76, 134, 277 ms |
+| CPU a ticket | | 33, 36, 47 ms |
 | calls a ticket | 4.5, 6.2, 7.1 | 2.1, 2.1, 2.2 |
 | cores of the nodes and edges | 7.2, 7.3, 8.1 | 3.1, 3.2, 4.2 |
 | the nodes' memory, GiB | 5.1, 5.7, 5.8 | 5.9, 5.4, 5.9 |
 | cores computing on the busiest node, and the idlest | 2.3 to 2.5, and 1.9 to 2.3 | 0.9 to 1.7, and 0.5 to 0.6 |
 
-The manual's CPU a ticket takes off runs with no tickets, which were made at `7c4646e1` on another machine: 1.37 cores for seed 501, and 1.27 for seed 503. That of seed 502 met a crowded host and gave 2.31, which would flatter the tickets, so 1.27 is taken off there too.
+Of `90c289c1`'s tickets, 34 to 58% were left out, and 5 to 10% of those were `inconclusive` at first. None of 684 digests differed from `diagnose`.
+Its CPU a ticket takes off runs with no tickets, which were made at `7c4646e1` on another machine: 1.37 cores for seed 501, and 1.27 for seed 503. That of seed 502 met a crowded host and gave 2.31, which would flatter the tickets, so 1.27 is taken off there too.
 The measured commit still had [the raster that forgot a small block](bugs/raster-forgets-small-block.md). No sampled digest showed it.
+
+### After the work on rasters and judging
+
+These are the manual's figures. The two builds again ran in turn on one machine of 32 cores, under the same load program. Only the new one was profiled and checked against `diagnose`.
+Seeds 602 and 603 were new. Seed 601 had been used, with other flags, in [the work on rasters](fewer-rasters.md), and it gave the best waits.
+
+| seeds 601, 602, 603 | 4.0.0 (`696cfdd0`) | `126c84eb` |
+| --- | --- | --- |
+| core-seconds that the machine waited for its host | 265, 353, 2 | 43, 3, 541 |
+| right at once | 12.0, 12.4, 57.2% | 99.82, 99.82, 99.16% |
+| wrong | none | none |
+| calls with no verdict | 91, 87, 88% | 0, 0, 0.5% |
+| times that reports were refused in the storm | 5,271, 53,119, 33,819 | none |
+| a typical first answer | refused | 15, 17, 37 ms |
+| the slowest 1% | refused | 69, 475, 2,310 ms |
+| the same where the person's reports were acknowledged | refused | 45, 129, 991 ms |
+| calls a ticket | 10.3, 7.1, 9.2 | 2.2, 2.0, 3.2 |
+| cores of the nodes and edges | 7.89, 7.79, 7.78 | 3.45, 3.66, 4.99 |
+| CPU a ticket | | 38, 44, 66 ms |
+| the nodes' memory, GiB | 6.2, 5.8, 4.9 | 8.6, 8.2, 8.2 |
+| cores computing on the busiest node, and the idlest | 2.4 to 2.5, and 2.1 to 2.2 | 1.0 to 1.4, and 0.8 to 1.3 |
+| threads of a node that wait for a core | 3.7 to 4.0 | 0.6, 0.8, 2.4 |
+
+With no tickets, seed 601 took 1.21 cores at `126c84eb`, and its nodes 2.5 GiB. Those cores are taken off for all three seeds' CPU a ticket.
+
+**These runs show no gain over `90c289c1`**, though the seeds and the host differ. The nodes are loaded more evenly, but a ticket takes more CPU, and the nodes about 2.6 GiB more memory. Neither was traced.
+Seed 602 missed both p99s on a quiet host. Seed 603 had the contended host and also half as many calls again, and one run cannot tell the two causes apart.
+
+The shares below include what each function calls. They overlap, so they do not add up.
+
+| share of the nodes' CPU | seeds 601, 602, 603 |
+| --- | --- |
+| the lanes' answers (`AskEach`) | 42, 40, 42% |
+| answering from rasters | 14, 15, 13% |
+| counts (`countAll`) | 11, 12, 10% |
+| bringing rasters up to date (`catchUp`) | 4.9, 4.4, 4.3% |
+| making rasters | 1.9, 2.1, 1.5% |
+| reading people's own reports (`loadSeries`) | 4.8, 5.0, 5.6% |
+| judging (`rules.Judge`) | 14, 15, 14% |
+| `Apply` | 8.3, 7.3, 5.3% |
+| sealing | 4.4, 4.0, 3.1% |
+| the collector's background work | 2.7, 3.3, 3.3% |
+| `holdInquest` | 0.3 to 0.4% |
+| `readTotals` | under 0.1% |
 
 ### The million
 
