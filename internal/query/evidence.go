@@ -97,10 +97,20 @@ func (d *Service) writeEvidence(ctx context.Context, room string, q *VotesQuesti
 				kinds[k] = append(kinds[k], t)
 			}
 		}
-		for _, k := range [...]kind{{false, false}, {true, false}, {false, true}} {
+		// A recording has no count below zero, so what late tallies take back comes off those that were in time.
+		inTime, late := kind{}, kind{late: true}
+		for _, t := range relayvote.Sum(kinds[late], want.Seconds) {
+			_, takenBack := t.Split()
+			kinds[inTime] = append(kinds[inTime], takenBack)
+		}
+		for _, k := range [...]kind{inTime, late, {erased: true}} {
 			for _, t := range relayvote.Sum(kinds[k], want.Seconds) {
+				t, _ = t.Split()
 				t.Late, t.Erased = k.late, k.erased
-				if err := lines.Evidence(&recording.Evidence{Relay: want.Relay, Tally: t.Within(want.Seconds)}); err != nil {
+				if t = t.Within(want.Seconds); len(t.Counts) == 0 {
+					continue
+				}
+				if err := lines.Evidence(&recording.Evidence{Relay: want.Relay, Tally: t}); err != nil {
 					return err
 				}
 			}

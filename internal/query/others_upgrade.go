@@ -5,21 +5,23 @@ import (
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
 )
 
 // Release 4.0.0 counted no vote for somebody who never reached their relay, and a cluster adds those only some time after its upgrade.
-// Without them, each such person seems to be the only one. So their verdict is not final until then. No other verdict waits.
+// Without them, each such person seems to be the only one. So their verdict has the votes of its own minutes added first, and is not final
+// until then. No other verdict waits.
 
 // triesMs after its first report, a session that is going to connect has done so.
 const triesMs = 8000
 
 // Upgrading is a Rooms that may lack such votes.
 type Upgrading interface {
-	// LacksVotesUntil returns the time before which it may, as of the call, or 0.
-	LacksVotesUntil(ctx context.Context) int64
+	// LacksVotes reports whether it may in a span, as of the call. If so, it adds those before any others.
+	LacksVotes(ctx context.Context, span clock.Span) bool
 }
 
 // relaysLackingVotes returns the relays that the person could not reach, if the votes of others like them may be missing.
@@ -29,12 +31,14 @@ func (d *Service) relaysLackingVotes(ctx context.Context, h *hearing) (relays []
 	if !may {
 		return nil
 	}
+	var trying clock.Span
 	for _, own := range h.first.Accounts.Of(h.participant) {
 		if relay := unreachedBy(&own); relay != "" {
-			relays = append(relays, relay)
+			relays, trying = append(relays, relay), trying.Cover(untilAnswered(own.Rows))
 		}
 	}
-	if len(relays) == 0 || upgrading.LacksVotesUntil(ctx) <= max(0, h.reads().From) {
+	const surveyMs = relayvote.ChronicSeconds*1000 + triesMs
+	if len(relays) == 0 || !upgrading.LacksVotes(ctx, trying.Widen(surveyMs, surveyMs).Intersect(h.reads())) {
 		return nil
 	}
 	h.inputs.unstamped = true // no stamp shows when the wait is over
@@ -52,6 +56,17 @@ func unreachedBy(own *scan.Packed) string {
 		return first.Relay
 	}
 	return ""
+}
+
+// untilAnswered returns the time of a session's reports before the first with a round trip.
+func untilAnswered(rows account.Rows) (span clock.Span) {
+	for _, row := range rows {
+		span = span.Cover(clock.Instant(row.At.End))
+		if row.Layout.Shape.RTT != 0 {
+			break
+		}
+	}
+	return span
 }
 
 // awaitVotes keeps some relays open, if the verdict has compared anybody with their newcomers.

@@ -39,6 +39,7 @@ type Router struct {
 	peers    *rpc.Client
 	laneSize int
 	now      func() time.Time
+	releases func() releases
 	// large is what was last heard of rooms with several lanes. Each answer checks it.
 	large *lru.Cache[string, command.Room]
 	// located has the homes of rooms in a cluster that has added shards. No earlier home can have the room again.
@@ -55,7 +56,7 @@ type Router struct {
 	moments       *moments
 	noteBatches   *noteBatches
 	batches       *batches
-	// hasAllVotes is set by LacksVotesUntil.
+	// hasAllVotes is set by LacksVotes.
 	hasAllVotes atomic.Bool
 	// erasuresHeard has when this process first heard of each count. See heedErasures.
 	erasuresHeard *lru.Cache[namesErased, time.Time]
@@ -66,6 +67,7 @@ func New(cluster *dispatch.Client, peers *rpc.Client, laneSize int, now func() t
 	large, _ := lru.New[string, command.Room](largeRooms)
 	located, _ := lru.New[string, uint32](locatedRooms)
 	r := &Router{cluster: cluster, peers: peers, laneSize: cmp.Or(laneSize, DefaultLaneSize), now: now, large: large, located: located, links: newLinks(), searches: newSearches()}
+	r.releases = r.connectedReleases
 	r.moments = newMoments(cluster.Replicas, r.pollNode)
 	r.batches = newBatches()
 	r.ownGatherings = newOwnGatherings()

@@ -14,7 +14,7 @@ import (
 //
 //   - An upgraded lane answers a process of 4.0.0 as that release would.
 //   - A question that a lane of 4.0.0 would misread goes to upgraded copies.
-//   - While some shard has none, a node of 4.0.0 hears the tickets that may need them.
+//   - While some shard has none, a node of 4.0.0 hears the tickets that may need them, and the gateway counts the tolls (releases_toll.go).
 //   - As long as such a node serves, it judges all incidents. A fault is one case's or another's, and the releases may differ on whose.
 
 // releases tells which nodes run which. The zero value is that of a cluster whose upgrade is complete.
@@ -24,7 +24,7 @@ type releases struct {
 	old, upgraded []string
 }
 
-func (r *Router) releases() releases {
+func (r *Router) connectedReleases() releases {
 	m, _ := r.cluster.Map()
 	return releasesIn(m, r.peers.ConnectedVersion)
 }
@@ -112,7 +112,7 @@ func (r *round) heedReleases(current func() releases) {
 		lacking = lacking || all.lacksUpgraded(ref.Shard)
 	}
 	r.order = overlaid(r.order, order)
-	// No other release can take over a page, and a toll that is nearly right is of more use than none.
+	// Only a room that is too large to fetch gets here with a toll that lacks a copy. One that is nearly right is of more use than none.
 	r.roughToll = lacking && !ofPanel
 	r.onlyUpgraded = !r.roughToll
 }

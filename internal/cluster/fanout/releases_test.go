@@ -8,7 +8,6 @@ import (
 	"example.com/freezeframe/internal/diagnosis/timeline"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lane/window"
-	"example.com/freezeframe/internal/lib/knownbug"
 )
 
 // rolling has the nodes a to d, with shard 0 on the first three and shard 1 on the last three.
@@ -64,13 +63,18 @@ func TestANodeOfRelease4JudgesWhileOneServes(t *testing.T) {
 	}
 }
 
-func TestATollIsExactWhileAShardHasNoUpgradedCopy(t *testing.T) {
-	if knownbug.Expect(t, "counts it in its own way") {
-		return
-	}
-	r := &round{request: askRequest{Questions: []*scan.Question{{Toll: new(timeline.TollQuestion)}}, Shards: []shardRef{{Shard: 0}}}}
-	r.heedReleases(func() releases { return rolling(6, "4445") })
-	if r.roughToll {
-		t.Error("a lane of release 4.0.0 counts it in its own way")
+// SeeOnlyRelease4 has a router take every node for one of that release.
+func (r *Router) SeeOnlyRelease4() {
+	r.releases = func() releases {
+		m, _ := r.cluster.Map()
+		all := releases{m: m}
+		for _, node := range m.Nodes {
+			all.old = append(all.old, node.Addr)
+		}
+		return all
 	}
 }
+
+const MostFetchedReports = mostFetchedReports
+
+var ErrNoExactToll = errNoExactToll

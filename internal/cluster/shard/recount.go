@@ -1,8 +1,11 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
+	"slices"
 	"time"
 
 	"example.com/freezeframe/internal/cluster/placement"
@@ -24,8 +27,8 @@ import (
 // Each release with other rules may find other incidents. So a second pass, over every lane from before the cluster version
 // that brought those rules, has them judged again. It starts afresh whenever they change.
 //
-// That pass also adds the votes which only the new rules give, such as those of people who never reached their relay. It can take days,
-// so only those people's own verdicts wait for it. To all others these are late votes, and a verdict that they change is revised.
+// That pass also corrects the votes, as the new rules count sessions and not reports. Those are late votes, so a verdict that they
+// change is revised. Only the verdicts on people who never reached their relay wait for them: see recount_wanted.go.
 
 const (
 	// Verdicts wait for the recount if they read a time up to recountAheadMs after counting began.
@@ -47,18 +50,6 @@ func (s *Shard) noteNewRules(version int) {
 	}
 	if state := s.votes.Recount(); state.Pass != votes.CountingVotes {
 		s.advanceRecount(&command.Recount{Next: votes.Recount{Step: state.Step + 1, Pass: votes.NotingTroubles}})
-	}
-}
-
-// LacksVotesUntil returns the time before which the second pass may have votes yet to add, or 0.
-func (s *Shard) LacksVotesUntil() int64 {
-	switch known := s.settings.Load(); {
-	case known.Cluster.ClusterVersion < sessionsVoteFrom:
-		return clock.Always.To
-	case known.OldVotesUntil == 0, s.votes.Recount().Pass == votes.Recounted && len(s.votes.Deferred()) == 0:
-		return 0
-	default:
-		return known.OldVotesUntil + recountAheadMs
 	}
 }
 
@@ -84,8 +75,25 @@ func (s *Shard) uncountedUntil() (second int64, err error) {
 
 func awaitedSeconds(began int64) int64 { return (began + recountAheadMs) / 1000 }
 
+// earlierLane is one that a pass must read.
+type earlierLane struct {
+	id       uint64
+	name     command.LaneName
+	history  historyIDs
+	inMemory bool
+}
+
 // nextEarlierLane returns the first lane after an id that a pass must read, or 0.
 func (s *Shard) nextEarlierLane(after uint64, pass votes.Pass) (id uint64, name command.LaneName, err error) {
+	lanes, err := s.earlierLanes(after, pass, 1)
+	if len(lanes) == 0 {
+		return 0, name, err
+	}
+	return lanes[0].id, lanes[0].name, err
+}
+
+// earlierLanes returns, in order, the lanes after an id that a pass must read. It stops at so many of those that have been stored.
+func (s *Shard) earlierLanes(after uint64, pass votes.Pass, most int) (lanes []earlierLane, _ error) {
 	through := s.settings.Load().OldRulesThrough
 	earlier := func(id uint64, h *head) bool { return !h.Salted || id <= through }
 	if began := s.votes.Began(); pass == votes.CountingVotes {
@@ -93,18 +101,25 @@ func (s *Shard) nextEarlierLane(after uint64, pass votes.Pass) (id uint64, name 
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	err = table.EachFrom(s.table, headPrefix, laneKey(headPrefix, after+1), func(key string, h *head) bool {
-		if lane := laneOfKey([]byte(key)); earlier(lane, h) {
-			id, name = lane, h.Name
+	last := uint64(math.MaxUint64)
+	err := table.EachFrom(s.table, headPrefix, laneKey(headPrefix, after+1), func(key string, h *head) bool {
+		id := laneOfKey([]byte(key))
+		if !earlier(id, h) {
+			return false // lanes are numbered as they are made
 		}
-		return false // lanes are numbered as they are made
+		lanes = append(lanes, earlierLane{id: id, name: h.Name, history: historyIDs{h.Before, h.historyID(id)}, inMemory: s.lanes[id] != nil})
+		if len(lanes) == most {
+			last = id
+		}
+		return len(lanes) < most
 	})
 	for _, h := range s.lanes {
-		if h.id > after && (id == 0 || h.id < id) && earlier(h.id, &h.head) {
-			id, name = h.id, h.head.Name
+		if after < h.id && h.id <= last && earlier(h.id, &h.head) {
+			lanes = append(lanes, earlierLane{id: h.id, name: h.head.Name, inMemory: true})
 		}
 	}
-	return id, name, err
+	slices.SortFunc(lanes, func(a, b earlierLane) int { return cmp.Compare(a.id, b.id) })
+	return slices.CompactFunc(lanes, func(a, b earlierLane) bool { return a.id == b.id }), err
 }
 
 // NextRecounts returns the commands that take the recount past one more lane, or none if there is nothing to do now.
@@ -114,6 +129,9 @@ func (s *Shard) NextRecounts(ctx context.Context) (commands []command.Recount, e
 	commands = s.resumeDeferred(ctx, state)
 	if len(commands) > 0 {
 		return commands, nil
+	}
+	if wanted, found := s.votes.NextWanted(); found {
+		return s.searchOn(ctx, wanted, state)
 	}
 	switch {
 	case began == 0, state.Pass == votes.Recounted:
@@ -169,41 +187,9 @@ func (s *Shard) recountLane(ctx context.Context, id uint64, name command.LaneNam
 }
 
 func (s *Shard) readForRecount(ctx context.Context, id uint64, name command.LaneName, pass votes.Pass) ([]command.Recount, error) {
-	seconds := relayvote.Seconds{Next: clock.Always.To / 1000}
-	var counted *votes.EveryRelay
-	var partOfRoom bool
-	var c contents
-	for counted == nil {
-		var err error
-		// Under the lane's lock, and with nothing waiting for a flush, the book has counted exactly what it has of these reports.
-		c, err = s.contents(name, clock.Always, func(h *held) {
-			partOfRoom = h.head.partOfRoom()
-			if s.votes.Flushed() {
-				counted = s.votes.ReadEveryRelay(seconds, id)
-			}
-		})
-		switch {
-		case err != nil:
-			return nil, err
-		case c.lane != id:
-			return nil, ErrNoLane
-		case counted == nil && !sleep.For(ctx, time.Millisecond):
-			return nil, ctx.Err()
-		}
-	}
-	book, err := s.countAfresh(ctx, &c, partOfRoom)
-	if err != nil {
-		return nil, err
-	}
-	commands := make([]command.Recount, 1)
-	if pass == votes.CountingVotes || book.CountsSessions() {
-		commands, err = s.uncountedVotes(book.ReadEveryRelay(seconds, id), counted)
-	}
+	commands, book, err := s.correctVotes(ctx, id, name, relayvote.Seconds{Next: clock.Always.To / 1000}, clock.Always, pass)
 	if pass == votes.CountingVotes || err != nil {
 		return commands, err
-	}
-	for i := range commands {
-		commands[i].Unawaited = len(commands[i].Votes) > 0
 	}
 	found := &commands[len(commands)-1]
 	kept := clock.Span{From: s.LogTime().Expired, To: s.LogTime().Now + recountAheadMs}
@@ -220,45 +206,85 @@ func (s *Shard) readForRecount(ctx context.Context, id uint64, name command.Lane
 	return commands, nil
 }
 
-// countAfresh returns a book of a lane's reports alone.
-func (s *Shard) countAfresh(ctx context.Context, c *contents, partOfRoom bool) (*votes.Book, error) {
-	book := votes.NewBook()
+// correctVotes returns one command at least, for some seconds of a lane, and a book of its reports that end in a span.
+func (s *Shard) correctVotes(ctx context.Context, id uint64, name command.LaneName, seconds relayvote.Seconds, ends clock.Span, pass votes.Pass) ([]command.Recount, *votes.Book, error) {
+	var counted *votes.EveryRelay
+	var partOfRoom bool
+	var c contents
+	for counted == nil {
+		var err error
+		// Under the lane's lock, and with nothing waiting for a flush, the book has counted exactly what it has of these reports.
+		c, err = s.contents(name, ends, func(h *held) {
+			partOfRoom = h.head.partOfRoom()
+			if s.votes.Flushed() {
+				counted = s.votes.ReadEveryRelay(seconds, id)
+			}
+		})
+		switch {
+		case err != nil:
+			return nil, nil, err
+		case c.lane != id:
+			return nil, nil, ErrNoLane
+		case counted == nil && !sleep.For(ctx, time.Millisecond):
+			return nil, nil, ctx.Err()
+		}
+	}
+	book, byRelease4 := votes.NewBook(), votes.NewBook()
 	if s.ClusterVersion() >= sessionsVoteFrom {
 		book.CountSessions()
 	}
-	voter := book.Voter(c.lane, partOfRoom)
+	if err := s.countAfresh(ctx, &c, partOfRoom, book, byRelease4); err != nil {
+		return nil, nil, err
+	}
+	if pass != votes.CountingVotes && !book.CountsSessions() {
+		return make([]command.Recount, 1), book, nil
+	}
+	commands, err := s.corrections(book.ReadEveryRelay(seconds, id), byRelease4.ReadEveryRelay(seconds, id), counted)
+	for i := range commands {
+		commands[i].Unawaited = pass != votes.CountingVotes && len(commands[i].Votes) > 0
+	}
+	return commands, book, err
+}
+
+// countAfresh counts a lane's reports in two empty books, of which the second needs only the votes.
+func (s *Shard) countAfresh(ctx context.Context, c *contents, partOfRoom bool, book, second *votes.Book) error {
+	voter, secondVoter := book.Voter(c.lane, partOfRoom), second.Voter(c.lane, partOfRoom)
 	var layout *report.Layout
-	var cursor *votes.Cursor
+	var cursor, secondCursor *votes.Cursor
 	var row report.Row
-	return book, s.eachBatch(ctx, c, func(reports []exported) error {
+	return s.eachBatch(ctx, c, func(reports []exported) error {
 		for i := range reports {
 			saved := &reports[i].saved
 			if saved.Layout != layout {
 				layout, cursor = saved.Layout, new(votes.CursorOf(saved.Layout))
+				secondCursor = new(*cursor)
 			}
 			stamp := clock.StampOf(&saved.Decode(&row).Head)
 			who := votes.Reporter{Slot: reports[i].slot, Seated: len(c.sessions)}
 			voter.Count(cursor, layout, &stamp, &row, who)
+			secondVoter.Count(secondCursor, layout, &stamp, &row, who)
 			voter.NoteStrain(layout, &stamp, &row, who)
 			if relaysign.Vanished(layout, &row, nil) {
 				voter.NoteVanished(&stamp, who)
 			}
 		}
 		book.Flush()
+		second.Flush()
 		return nil
 	})
 }
 
-// uncountedVotes returns one command at least.
-func (s *Shard) uncountedVotes(reported, counted *votes.EveryRelay) ([]command.Recount, error) {
+// corrections returns one command at least.
+func (s *Shard) corrections(reported, byRelease4, counted *votes.EveryRelay) ([]command.Recount, error) {
 	commands, size := []command.Recount{{Votes: map[string]relayvote.Tallies{}}}, 0
-	for _, relay := range reported.Relays() {
-		for _, period := range votes.Periods(reported.Counted[relay]) {
+	for _, relay := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(reported.Relays(), byRelease4.Relays())))) {
+		right, earlier := reported.Counted[relay], byRelease4.Counted[relay]
+		for _, period := range votes.Periods(slices.Concat(right, earlier)) {
 			sealed := votes.Reading{Sealed: counted.Sealed}
 			if err := s.read(func() error { return s.readVoteBlocks(&sealed, relayvote.Want{Relay: relay, Seconds: period}) }); err != nil {
 				return nil, err
 			}
-			rest := votes.Uncounted(reported.Lane, period, reported.Counted[relay], append(sealed.Counted, counted.Counted[relay]...))
+			rest := votes.Corrections(reported.Lane, period, right, earlier, append(sealed.Counted, counted.Counted[relay]...))
 			if len(rest.Counts) == 0 {
 				continue
 			}
@@ -284,11 +310,14 @@ func (s *Shard) recount(c *command.Recount) (command.Result, error) {
 	if c.Resumed != nil {
 		s.votes.Defer(*c.Resumed, false)
 	}
+	if c.Searched != nil {
+		s.votes.Searched(*c.Searched)
+	}
 	return command.Result{}, nil
 }
 
 func (s *Shard) advanceRecount(c *command.Recount) {
-	if c.Next.Pass == votes.NotingTroubles && c.Lane == 0 {
+	if c.Next.Pass == votes.NotingTroubles && c.Lane == 0 && c.Searched == nil {
 		s.votes.Erased() // which has every relay's incidents judged again
 	}
 	awaited := awaitedSeconds(s.votes.Began())

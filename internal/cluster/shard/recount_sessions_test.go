@@ -1,19 +1,22 @@
 package shard_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"math"
+	"reflect"
 	"slices"
 	"testing"
 
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/shard"
+	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/cluster/shard/incidentstore"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/query/offline"
 	"example.com/freezeframe/report"
@@ -75,28 +78,87 @@ func TestTheUpgradeAddsNoVoteToRoomsThatHaveTheirs(t *testing.T) {
 	}
 }
 
-func (r *rig) LacksVotesUntil(context.Context) (until int64) {
+func (r *rig) LacksVotes(_ context.Context, span clock.Span) (lacks bool) {
 	for _, s := range r.shards {
-		until = max(until, s.LacksVotesUntil())
+		lack := s.LacksVotes(span)
+		if lack.Unwanted {
+			s.do(command.KindStartRelays, &command.StartRelays{OldVotes: span})
+		}
+		lacks = lacks || lack.InSpan
 	}
-	return until
+	return lacks
+}
+
+// settledVerdict has the shard take steps until a verdict is no longer provisional, and returns how many that took.
+func (r *rig) settledVerdict(t *testing.T, m *pastRoom, between func()) (v *verdict.Verdict, steps int) {
+	for service := r.service(); steps < 100; steps++ {
+		for range 3 { // a question that is repeated may not be judged again
+			r.runTo(r.now + 1000)
+			v = must(service.Verdict(t.Context(), m.id, "u-1", clock.Span{From: m.opened + 30_000, To: m.opened + 60_000}, query.Options{}))
+			if v.Status != verdict.Provisional {
+				return v, steps
+			}
+		}
+		r.shards[0].recount(t, 1)
+		between()
+	}
+	t.Fatalf("it stays at %q", v.Sentence)
+	return nil, 0
 }
 
 func TestNoFinalLacksTheVotesThatTheUpgradeHasYetToAdd(t *testing.T) {
 	r, m, recorded := savedByRelease4(t, neverConnects)
-	s, want, service := r.shards[0], diagnosed(t, recorded, m), r.service()
-	for steps := 0; r.LacksVotesUntil(t.Context()) != 0; steps++ {
-		for range 3 { // a question that is repeated may not be judged again
-			r.runTo(r.now + 1000)
-			got := must(service.Verdict(t.Context(), m.id, "u-1", clock.Span{From: m.opened + 30_000, To: m.opened + 60_000}, query.Options{}))
-			if got.Status != verdict.Provisional || steps > 20 {
-				t.Fatalf("after %d steps the shard says %q, and diagnose %q", steps, got.Sentence, want.Sentence)
-			}
-		}
-		s.recount(t, 1)
+	got, _ := r.settledVerdict(t, m, func() {
+		r.checkpointNow()
+		r.restart(r.shards[0])
+	})
+	if want := diagnosed(t, recorded, m); got.Digest != want.Digest {
+		t.Errorf("the shard says %q, and diagnose %q", got.Sentence, want.Sentence)
 	}
-	if got := r.verdictOn(t, m); got.Digest != want.Digest || got.Status == verdict.Provisional {
-		t.Errorf("in the end the shard says %q, and diagnose %q", got.Sentence, want.Sentence)
+}
+
+// The rooms of an earlier hour stand for the days of history that the pass would read first.
+func TestSomebodyWhoNeverConnectedWaitsOnlyForTheVotesOfTheirOwnMinutes(t *testing.T) {
+	const older, alike = 40, 12
+	r := newRigAt(placement.LeastClusterVersion, 1, 8, start, 20_000, 1<<32)
+	t.Cleanup(r.close)
+	recorded := offline.New(offline.Options{})
+	var m *pastRoom
+	for i := range older + alike {
+		opened := int64(start - 600_000)
+		if i < older {
+			opened -= 3_600_000
+		}
+		m = r.enter(fmt.Sprint("room-", i), opened, false, false, false)
+		r.deliver(m, 0, pastSeconds, neverConnects)
+		r.exportTo(t, recorded, m.id)
+	}
+	r = r.raiseTo(placement.VersionOfRelease5)
+	s, want := r.shards[0], diagnosed(t, recorded, m)
+	r.checkpointNow()
+	r.restart(s)
+
+	got, steps := r.settledVerdict(t, m, func() {})
+	if got.Digest != want.Digest || steps > alike+1 || !s.LacksVotes(clock.Always).InSpan {
+		t.Errorf("after %d steps the shard says %q, and diagnose %q", steps, got.Sentence, want.Sentence)
+	}
+	s.recount(t, math.MaxInt)
+	if got := r.verdictOn(t, m); got.Digest != want.Digest || got.Status == verdict.Provisional || s.LacksVotes(clock.Always).Any {
+		t.Errorf("after the whole pass it says %q", got.Sentence)
+	}
+	expectVotesAsDiagnosed(t, r, recorded, clock.Span{From: start - 2*3_600_000, To: start})
+}
+
+// expectVotesAsDiagnosed compares the rooms' votes on their relay, and the totals.
+func expectVotesAsDiagnosed(t *testing.T, r *rig, recorded query.Relays, span clock.Span) {
+	t.Helper()
+	seconds := relayvote.SecondsOver(span)
+	for relay, sum := range map[string]func([]relayvote.Tally, relayvote.Seconds) []relayvote.Tally{"fra-3": relayvote.Sum, relayvote.AllRelays: relayvote.AddUp} {
+		q := &query.VotesQuestion{Wants: []relayvote.Want{{Relay: relay, About: "fra-3", Seconds: seconds}}}
+		got, want := sum(must(r.Votes(t.Context(), q)).Evidence[0].Tallies, seconds), sum(must(recorded.Votes(t.Context(), q)).Evidence[0].Tallies, seconds)
+		if len(want) == 0 || !reflect.DeepEqual(got, want) {
+			t.Errorf("on %q the shard has %d votes, and diagnose %d", relay, reportsIn(got), reportsIn(want))
+		}
 	}
 }
 
@@ -123,23 +185,44 @@ func TestNoOtherVerdictWaitsForTheVotesThatTheUpgradeAdds(t *testing.T) {
 	r.deliver(later, 0, pastSeconds, neverConnects)
 	r.verdictOn(t, later) // which starts the relay's watermark
 	for _, m := range []*pastRoom{connected, later} {
-		if got := r.verdictOn(t, m); got.Status == verdict.Provisional || r.LacksVotesUntil(t.Context()) == 0 {
+		if got := r.verdictOn(t, m); got.Status == verdict.Provisional || !r.shards[0].LacksVotes(clock.Always).Any {
 			t.Errorf("%s: %q", m.id, got.Sentence)
 		}
 	}
 }
 
 func TestTheUpgradeLeavesOneVoteASecondToASessionThatReportedMoreOften(t *testing.T) {
-	if knownbug.Expect(t, "votes, and diagnose") {
-		return
-	}
-	r, m, recorded := savedByRelease4(t, func(one *report.Report) {
-		one.Dur, one.T = report.N(500), one.T-500*one.Seq
-	})
-	r.shards[0].recount(t, math.MaxInt)
-	wants := []relayvote.Want{{Relay: "fra-3", Seconds: relayvote.SecondsOver(clock.Span{From: m.opened, To: start})}}
-	got := reportsIn(must(r.shards[0].Votes(&shard.VotesQuestion{Wants: wants, FoundingShards: 1})).Evidence[0].Tallies)
-	if want := reportsIn(must(recorded.Votes(t.Context(), &query.VotesQuestion{Wants: wants})).Evidence[0].Tallies); got != want {
-		t.Errorf("the shard has %d votes, and diagnose %d", got, want)
+	for name, wasFinal := range map[string]bool{"in time": false, "behind the watermark": true} {
+		t.Run(name, func(t *testing.T) {
+			r, m, recorded := savedByRelease4(t, func(one *report.Report) {
+				one.Dur, one.T = report.N(500), one.T-500*one.Seq
+			})
+			s, span := r.shards[0], clock.Span{From: m.opened - 60_000, To: start}
+			if wasFinal {
+				s.do(command.KindStartRelays, &command.StartRelays{Relays: []string{"fra-3"}})
+				r.runTo(r.now + 400_000)
+			}
+			r.checkpointNow()
+			s.recount(t, math.MaxInt)
+			for range 2 { // with the corrections in memory, and in history
+				expectVotesAsDiagnosed(t, r, recorded, span)
+				r.checkpointNow()
+				r.restart(s)
+			}
+			tallies := must(r.Votes(t.Context(), &query.VotesQuestion{Wants: []relayvote.Want{{Relay: "fra-3", Seconds: relayvote.SecondsOver(span)}}})).Evidence[0].Tallies
+			// Of 24 listeners' 70 reports, half were too many.
+			if late := reportsIn(slices.DeleteFunc(tallies, inTime)); wasFinal && late != 24*pastSeconds/2 || !wasFinal && late != 0 {
+				t.Errorf("%d votes are late", late)
+			}
+
+			exported := offline.New(offline.Options{})
+			r.exportTo(t, exported, m.id)
+			var evidence bytes.Buffer
+			must(0, r.service().ExportEvidence(t.Context(), m.id, func(w io.Writer) error {
+				return s.Export(t.Context(), rigLane(m.id, must(s.Room(m.id)), 0), clock.Always, w)
+			}, &evidence))
+			must(0, exported.Load(t.Context(), "evidence", &evidence))
+			expectVotesAsDiagnosed(t, r, exported, span)
+		})
 	}
 }

@@ -15,7 +15,7 @@ const heardPercent = 75
 func HeardUntil(tallies []relayvote.Tally, recent relayvote.Seconds) int64 {
 	recent.First--
 	reports := make([]int, recent.Len())
-	for _, t := range relayvote.AppendWithin(nil, recent, tallies...) {
+	for _, t := range relayvote.Sum(tallies, recent) {
 		for i, c := range t.Counts {
 			reports[int(t.First-recent.First)+i] += c.Total()
 		}

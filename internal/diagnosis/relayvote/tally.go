@@ -88,6 +88,7 @@ func (s Seconds) Intersect(o Seconds) Seconds {
 func (s Seconds) Span() clock.Span { return clock.Span{From: s.First * 1000, To: s.Next * 1000} }
 
 // Tally counts some of one room's reports on one relay, in consecutive seconds. A room's tallies add up.
+// One that corrects the votes of release 4.0.0 may take some back. Those counts wrap around, so only the room's sum tells how it fared.
 type Tally struct {
 	Room   RoomID
 	First  int64
@@ -120,12 +121,28 @@ func (t Tally) Within(seconds Seconds) Tally {
 	return t
 }
 
-// Total is the number of reports.
+// Total is the number of reports, with those whose votes it takes back.
 func (t *Tally) Total() (reports int) {
 	for _, c := range t.Counts {
-		reports += c.Total()
+		for _, n := range c {
+			reports += int(min(n, -n))
+		}
 	}
 	return reports
+}
+
+// Split returns the votes that a tally gives, and those that it takes back.
+func (t Tally) Split() (given, takenBack Tally) {
+	given, takenBack = t, t
+	given.Counts, takenBack.Counts = slices.Clone(t.Counts), make([]Counts, len(t.Counts))
+	for i, c := range t.Counts {
+		for sign, n := range c {
+			if -n < n {
+				given.Counts[i][sign], takenBack.Counts[i][sign] = 0, n
+			}
+		}
+	}
+	return given, takenBack
 }
 
 // AppendWithin appends the parts of tallies that lie in some seconds, if they have any.

@@ -89,6 +89,9 @@ func (b *Book) AddEarlier(lane uint64, byRelay map[string]relayvote.Tallies, awa
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.recount = next
+	if next.Pass == Recounted {
+		b.wanted = nil
+	}
 }
 
 // CountsSessions reports whether CountSessions has been called.
@@ -112,23 +115,25 @@ func Periods(counted []Counted) (periods []relayvote.Seconds) {
 	return periods
 }
 
-// Uncounted returns what some seconds of one lane's reports hold beyond what has been counted of it.
-func Uncounted(lane uint64, seconds relayvote.Seconds, reported, counted []Counted) relayvote.Tally {
+// Corrections returns what must be added to the votes that have been counted of some seconds of one lane, to get those that its reports give.
+//
+// Release 4.0.0 gave a vote to each report, so a session could have two in a second. A correction may therefore take votes back, but no
+// more than that release's count of the same reports has over today's. Any others are of reports that were not read, and stay.
+func Corrections(lane uint64, seconds relayvote.Seconds, reported, byRelease4, counted []Counted) relayvote.Tally {
 	sum := func(list []Counted) []relayvote.Counts {
 		counts := make([]relayvote.Counts, seconds.Len())
 		for _, c := range list {
-			if t := c.Within(seconds); c.Lane == lane {
-				for i := range t.Counts {
-					counts[int(t.First-seconds.First)+i].Add(t.Counts[i])
-				}
+			if t := c.Within(seconds); c.Lane == lane && len(t.Counts) > 0 {
+				relayvote.AddCounts(counts[t.First-seconds.First:], t.Counts)
 			}
 		}
 		return counts
 	}
-	rest := relayvote.Tally{First: seconds.First, Counts: sum(reported)}
+	rest, earlier := relayvote.Tally{First: seconds.First, Counts: sum(reported)}, sum(byRelease4)
 	for i, have := range sum(counted) {
 		for sign, n := range have {
-			rest.Counts[i][sign] -= min(n, rest.Counts[i][sign])
+			right := &rest.Counts[i][sign]
+			*right -= min(n, max(*right, earlier[i][sign])) // which wraps around to take back
 		}
 	}
 	return rest.Within(seconds)

@@ -23,6 +23,7 @@ type State struct {
 	Serial                                 uint64                 `cbor:",omitempty"`
 	Recount                                Recount                `cbor:",omitzero"`
 	Deferred                               []Deferred             `cbor:",omitempty"`
+	Wanted                                 []Wanted               `cbor:",omitempty"`
 	Erased                                 map[uint64]int64       `cbor:",omitempty"`
 	Notices                                notice.State           `cbor:",omitzero"`
 	Pieces                                 map[uint64]ErasedPiece `cbor:",omitempty"`
@@ -70,7 +71,7 @@ func (b *Book) Seal() *Sealed {
 	b.sealing, b.opened = b.opened, nil
 	s.marks = b.marks.Sheets()
 	b.sealingMarks, b.marks = s.marks, cohort.Writers{}
-	s.State.Recount, s.State.Deferred = b.recount, b.deferred
+	s.State.Recount, s.State.Deferred, s.State.Wanted = b.recount, b.deferred, b.wanted
 	for _, t := range b.troubles {
 		s.State.Troubles = append(s.State.Troubles, *t)
 	}
@@ -95,7 +96,7 @@ func Restore(s *State, index uint64) *Book {
 	b := NewBook()
 	b.advanced, b.pruned, b.born, b.lease, b.rest, b.sealed = s.Advanced, s.Pruned, s.Born, s.Lease, s.Rest, index
 	b.overdue, b.serial = s.Overdue, s.Serial
-	b.recount, b.deferred = s.Recount, s.Deferred
+	b.recount, b.deferred, b.wanted = s.Recount, s.Deferred, s.Wanted
 	maps.Copy(b.erased, s.Erased)
 	maps.Copy(b.pieces, s.Pieces)
 	b.debtors, b.notices = s.Debtors.Clone(), notice.Restore(s.Notices)

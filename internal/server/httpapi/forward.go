@@ -3,9 +3,13 @@ package httpapi
 import (
 	"context"
 	"net/http"
+	"slices"
+
+	"github.com/go-json-experiment/json"
 
 	"example.com/freezeframe/internal/cluster/fanout"
 	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/cborenc"
 	"example.com/freezeframe/internal/query/ticketparse"
 )
@@ -69,7 +73,11 @@ func (s *Server) forward(ctx context.Context, judge string, t *ticket, orElse ru
 	return s.gates.tickets.wait(t.Room, func() error {
 		ctx, cancel := context.WithTimeout(ctx, s.patience(t))
 		defer cancel()
-		encoded, err := s.Judges.Forward(ctx, judge, cborenc.Marshal(t), func(ctx context.Context) ([]byte, error) { return encodedRuling(ctx, t, orElse) })
+		here := func(ctx context.Context) ([]byte, error) { return encodedRuling(ctx, t, orElse) }
+		encoded, err := s.Judges.Forward(ctx, judge, cborenc.Marshal(t), here)
+		if t.Options.AllWitnesses && apierr.Is(err, apierr.TooLarge) { // for one call between nodes
+			encoded, err = here(ctx)
+		}
 		if err != nil {
 			return err
 		}
@@ -110,7 +118,7 @@ func encodedRuling(ctx context.Context, t *ticket, rule ruler) (encoded []byte, 
 // rule hears a ticket in this process, unless it may need a panel that only part of the cluster has yet. A node of release 4.0.0 then
 // gives that release's verdict, which can be final.
 func (s *Server) rule(ctx context.Context, t *ticket, about func(*verdict.Reading), use func(*ruling) error) error {
-	if s.Judges == nil || t.Options.AllWitnesses {
+	if s.Judges == nil {
 		return s.ruleHere(ctx, t, about, use)
 	}
 	old := s.Judges.OldJudgeFor(t.Room)
@@ -130,6 +138,53 @@ func (s *Server) rule(ctx context.Context, t *ticket, about func(*verdict.Readin
 		}
 	}
 	return s.forward(ctx, old, t, s.ruleHere, about, use)
+}
+
+// judgeInOneRelease is judge, but that a node of release 4.0.0 has the last word where it would have in rule.
+// This process hears the ticket first all the same, as that tells the notes which are made of it what an erasure must not have overtaken.
+func (s *Server) judgeInOneRelease(ctx context.Context, t *ticket, about func(*verdict.Reading), send deliver) error {
+	var own answer
+	old := ""
+	err := s.judge(ctx, t, about, func(ctx context.Context, a answer) error {
+		if s.Judges != nil && a.Status == verdict.Provisional {
+			own, old = a, s.Judges.OldJudgeFor(t.Room)
+		}
+		if old != "" {
+			return nil
+		}
+		return send(ctx, a)
+	})
+	if old == "" {
+		return err
+	}
+	var theirs answer
+	if err := s.forward(ctx, old, t, s.ruleHere, about, func(r *ruling) error { return json.Unmarshal(r.JSON, &theirs) }); err != nil {
+		return err
+	}
+	theirs.OtherRoomsMissing = own.OtherRoomsMissing && theirs.Status == verdict.Provisional
+	for _, participant := range theirs.mayName() {
+		fanout.Quote(ctx, t.Room, participant)
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.patience(t))
+	defer cancel()
+	return send(ctx, theirs)
+}
+
+// mayName returns those whom an answer blames or waits for. Another hearing of its ticket reads everybody else whose name it has.
+func (a *answer) mayName() []string {
+	named := []string{a.Culprit}
+	for _, suspect := range a.Suspects {
+		named = append(named, suspect.Culprit)
+	}
+	if a.Earlier != nil {
+		named = append(named, a.Earlier.Culprit)
+	}
+	if a.Waiting != nil {
+		for _, awaited := range a.Waiting.People {
+			named = append(named, awaited.Participant)
+		}
+	}
+	return slices.DeleteFunc(named, func(id string) bool { return id == "" })
 }
 
 func (s *Server) ruleHere(ctx context.Context, t *ticket, about func(*verdict.Reading), use func(*ruling) error) error {

@@ -3,6 +3,8 @@ package httpapi
 import (
 	"context"
 	"net/http"
+	"reflect"
+	"strings"
 	"testing"
 
 	"github.com/go-json-experiment/json"
@@ -11,7 +13,6 @@ import (
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/cborenc"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/server/auth"
 )
 
@@ -72,9 +73,6 @@ func TestANodeOfRelease4HearsATicketWhosePanelIsNotReady(t *testing.T) {
 }
 
 func TestATicketWithAllWitnessesIsPassedOnWhileItsPanelIsNotReady(t *testing.T) {
-	if knownbug.Expect(t, "was heard here") {
-		return
-	}
 	b := newRig(t)
 	b.fillRoom()
 	judges := &midUpgrade{down: true}
@@ -82,5 +80,36 @@ func TestATicketWithAllWitnessesIsPassedOnWhileItsPanelIsNotReady(t *testing.T) 
 	b.want(http.StatusOK, ticketLine+"&witnesses=all", b.as(auth.Agent), "")
 	if !judges.tried {
 		t.Error("the ticket was heard here")
+	}
+}
+
+func TestWhatIsIssuedSharedOrListedWhileAPanelIsNotReadyIsTheVerdictOfRelease4(t *testing.T) {
+	b := newRig(t)
+	b.fillRoom()
+	agent := b.as(auth.Agent)
+	theirs := b.want(http.StatusOK, ticketLine+"&witnesses=all", agent, "").json
+	theirs["digest"], theirs["reply"] = "their digest", "their reply"
+	encoded, err := json.Marshal(theirs)
+	if err != nil {
+		t.Fatal(err)
+	}
+	b.cluster.onAnswer = func(_ *scan.Question, a *scan.Answer) error {
+		a.Watermark = opened // so the verdict is provisional, like one whose panel is put off
+		return nil
+	}
+	b.Judges = &midUpgrade{ruling: ruling{JSON: encoded, Reading: &verdict.Reading{Room: "7731"}}}
+	as := func(method, route string) string {
+		return strings.NewReplacer("GET", method, "/verdict", route).Replace(ticketLine)
+	}
+
+	if issued := b.want(http.StatusOK, as("POST", "/issued"), agent, "").json["verdict"]; !reflect.DeepEqual(issued, theirs) {
+		t.Errorf("issued %v, and that release said %v", issued, theirs)
+	}
+	if list := b.want(http.StatusOK, as("GET", "/witnesses.csv"), agent, ""); list.Header().Get("Freezeframe-Digest") != theirs["digest"] {
+		t.Errorf("the witnesses come with %v", list.Header())
+	}
+	link := b.want(http.StatusOK, as("POST", "/shared"), agent, "").json["token"].(string)
+	if view := b.want(http.StatusOK, "GET /v1/shared", link, "").json; view["reply"] != theirs["reply"] {
+		t.Errorf("the customer sees %v", view)
 	}
 }

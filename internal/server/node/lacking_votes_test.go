@@ -3,6 +3,7 @@ package node_test
 import (
 	"testing"
 
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/server/node"
 )
 
@@ -10,5 +11,5 @@ import (
 func TestAnEdgeLearnsThatANewClusterLacksNoVotes(t *testing.T) {
 	c := start(t, 3, node.Config{})
 	edge := c.edge(nil)
-	c.eventually("no votes are lacking", func() bool { return edge.Router.LacksVotesUntil(c.ctx) == 0 })
+	c.eventually("no votes are lacking", func() bool { return !edge.Router.LacksVotes(c.ctx, clock.Always) })
 }

@@ -2,11 +2,13 @@ package node
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
 	"example.com/freezeframe/internal/cluster/membership"
 	"example.com/freezeframe/internal/cluster/shard"
+	"example.com/freezeframe/internal/lane/notice"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/sleep"
 )
@@ -18,8 +20,10 @@ const (
 	recountWithin = 10 * time.Second
 )
 
+var errOwnersUntold = errors.New("some shards cannot be told of the votes that were added")
+
 // recountVotes has the shards that this node leads count the votes of the reports that release 1.0.0 saved,
-// and note the incidents of those that earlier rules judged. It takes one core at most.
+// and correct the votes and note the incidents of those that earlier rules judged. It takes one core at most.
 func (n *Node) recountVotes(ctx context.Context, host *membership.Host) {
 	failedAt := map[uint32]time.Time{}
 	for busy := false; busy && ctx.Err() == nil || sleep.For(ctx, recountEvery); {
@@ -50,6 +54,10 @@ func (n *Node) recountLane(ctx context.Context, host *membership.Host, id uint32
 	commands, err := replica.NextRecounts(ctx)
 	if err == nil && len(commands) > 0 && commands[len(commands)-1].NotesTroubles() {
 		err = n.narrowLane(ctx, replica, id, commands[0].Lane) // first, as no later leader comes back to the lane
+	}
+	// An owner that has not been told would go on giving verdicts the votes as they were.
+	if err == nil && len(commands) > 0 && commands[0].EndsWait() && n.Router.Announce(ctx, replica, notice.AllOwners) != 0 {
+		err = errOwnersUntold
 	}
 	for i := 0; i < len(commands) && err == nil; i++ {
 		proposing, cancel := context.WithTimeout(ctx, recountWithin)

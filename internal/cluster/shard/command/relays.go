@@ -2,6 +2,7 @@ package command
 
 import (
 	"example.com/freezeframe/internal/diagnosis/incident"
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/votes"
 )
 
@@ -22,6 +23,8 @@ type Announced struct {
 // StartRelays starts the watermarks of some relays on a shard, if they have not started.
 type StartRelays struct {
 	Relays []string
+	// OldVotes has the votes that release 4.0.0 left out of a time added before the others. It needs cluster version 7.
+	OldVotes clock.Span `cbor:",omitzero"`
 }
 
 // Review is what the cluster's monitor tells a shard every few seconds.
