@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"net/url"
 	"os"
 	"slices"
@@ -37,6 +38,7 @@ type benchFlags struct {
 	keys, keepWrong    string
 	profiles, baseline string
 	start              int64
+	checkTime          time.Duration
 }
 
 func newBenchCommand() *cobra.Command {
@@ -122,6 +124,7 @@ func (b *benchFlags) addLoadFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&b.keepWrong, "keep-wrong", "", "keep each wrongly answered ticket in this `directory`, for diagnose to replay")
 	flags.StringVar(&b.profiles, "profiles", "", "write the nodes' CPU profiles of the measured time to this `directory`")
 	flags.IntVar(&l.CheckReports, "check-reports", 200_000_000, "the most reports of one room to judge again offline; 0 judges none")
+	flags.DurationVar(&b.checkTime, "check-time", 15*time.Minute, "the longest that the checks take; any that are left then fail the run")
 }
 
 func (b *benchFlags) addClusterFlags(flags *pflag.FlagSet) {
@@ -172,13 +175,18 @@ func (b *benchFlags) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	options := load.Options{Worker: []string{self, "bench", "worker"}, Progress: cmd.ErrOrStderr(), KeepWrong: b.keepWrong, Profiles: b.profiles}
+	options := load.Options{Worker: []string{self, "bench", "worker"}, Progress: cmd.ErrOrStderr(), KeepWrong: b.keepWrong, Profiles: b.profiles, CheckTime: b.checkTime}
 	if own {
 		result, err := load.RunLocal(cmd.Context(), p.Load, b.local, options)
 		return b.finish(cmd, result, err)
 	}
 	if err := b.findTarget(); err != nil {
 		return err
+	}
+	options.Unchecked = func(result *tally.Result) {
+		if err := b.show(cmd.ErrOrStderr(), result); err != nil {
+			cmd.PrintErrln(err)
+		}
 	}
 	p.Start = cmp.Or(b.start*1000, load.StartSoon())
 	result, err := load.Run(cmd.Context(), p, options)
@@ -227,6 +235,8 @@ func (b *benchFlags) validate(own bool) error {
 		return errors.New("there is no edge to kill")
 	case own && (p.Parts > 1 || p.AckOnly || b.start != 0):
 		return errors.New("--part, --start and --ack-only need the URLs of running servers")
+	case b.checkTime <= 0:
+		return errors.New("--check-time must be positive")
 	case b.local.NodeCores < 0:
 		return errors.New("--node-cores cannot be negative")
 	case !own && (b.local.Fault != load.NoFault || b.local.Chores || b.local.Binary != "" || b.local.NodeCores > 0):
@@ -263,9 +273,14 @@ func (b *benchFlags) finish(cmd *cobra.Command, result *tally.Result, err error)
 	if result == nil {
 		return err
 	}
+	return errors.Join(err, b.show(cmd.OutOrStdout(), result), result.Err())
+}
+
+// show saves and prints a result.
+func (b *benchFlags) show(w io.Writer, result *tally.Result) (err error) {
 	if b.out != "" {
-		err = errors.Join(err, result.WriteFile(b.out))
+		err = result.WriteFile(b.out)
 	}
 	baseline, unread := b.readBaseline(&result.Load)
-	return errors.Join(err, unread, result.Print(cmd.OutOrStdout(), baseline), result.Err())
+	return errors.Join(err, unread, result.Print(w, baseline))
 }

@@ -1,13 +1,17 @@
 package cluster_test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
+	"example.com/freezeframe/internal/tools/launch"
 	"example.com/freezeframe/internal/tools/load/tally"
 )
 
@@ -52,4 +56,35 @@ func TestBenchChecksEveryWayOfSending(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The keynote is longer than one excerpt's evidence, and has other rooms beside it.
+func TestBenchInPartsSavesItsFiguresFirstAndJudgesALargeKeynoteOnce(t *testing.T) {
+	c := start(t, launch.Config{Nodes: 3})
+	storm := strings.Fields("bench --storm --participants=300 --keynote=200 --tickets=150 --backfill=3m --ramp=2s --warmup=1s --duration=10s --slice=5s --drain=2m")
+	// A part that comes up after the measured time has begun gives up, so they get long to start.
+	storm = append(storm, "--cluster", c.Dir, fmt.Sprint("--start=", time.Now().Add(20*time.Second).Unix()))
+	dir := t.TempDir()
+	var parts sync.WaitGroup
+	for part := range 2 {
+		parts.Go(func() {
+			path := filepath.Join(dir, fmt.Sprint(part))
+			var progress strings.Builder
+			cmd := exec.CommandContext(t.Context(), binary(), slices.Concat(storm, []string{fmt.Sprintf("--part=%d/2", part), "--out", path})...)
+			cmd.Stderr = &progress
+			out, err := cmd.Output()
+			if err != nil {
+				t.Errorf("part %d: %v\n%s%s", part, err, &progress, out)
+				return
+			}
+			before, _, _ := strings.Cut(progress.String(), " checking, ")
+			if !strings.Contains(before, "right at once") || strings.Contains(string(out), "before the checks") {
+				t.Errorf("part %d's figures do not come first as unchecked, and then as checked:\n%s%s", part, &progress, out)
+			}
+			if r, err := tally.ReadFiles([]string{path}); err != nil || (r.Checks.Keynote > 0) != (part == 0) {
+				t.Errorf("only part 0 should judge the keynote again, and part %d has: %v\n%s", part, err, out)
+			}
+		})
+	}
+	parts.Wait()
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -22,28 +24,23 @@ import (
 const (
 	// readsAfter is how far beyond its span, in ms, a verdict may read. The margin covers the error of corrected time.
 	readsAfter = 30_000 + 5000
-	// closingTime is how long after the rooms have closed their last verdicts may take to turn final.
-	closingTime = 45 * time.Second
-	checkTime   = 5 * time.Minute
 	// coverageStep is how many ms of the keynote one question counts. The cluster must answer so much of any room, as tickets ask it too.
 	coverageStep = 300_000
 )
 
 var errCheckTime = errors.New("the checks have had their time, and this one was left out")
 
-// check verifies what can be verified at a bearable cost, and then counts the tickets, whose outcomes are now known.
+// check verifies what can be verified at a bearable cost.
 func (c *conductor) check(ctx context.Context, samples []crowd.Sample) {
-	c.gradeAll()
-	ctx, cancel := context.WithTimeout(ctx, checkTime+c.replayTime())
+	// A room turns final once all parts have ended, and a lost session has had its allowance. The other half is for comparing.
+	c.finalBy = time.Now().Add(c.CheckTime / 2)
+	ctx, cancel := context.WithTimeout(ctx, c.CheckTime)
 	defer cancel()
 	undone := func(what string, err error) {
 		if err != nil && ctx.Err() != nil {
 			err = errCheckTime
 		}
-		if err != nil {
-			c.result.Checks.Undone++
-			c.complain("checking %s: %s", what, tally.Reason(err))
-		}
+		c.noteUndone(what, err)
 	}
 	if c.KeepWrong != "" {
 		undone("the wrong tickets", c.keepWrong(ctx))
@@ -59,16 +56,29 @@ func (c *conductor) check(ctx context.Context, samples []crowd.Sample) {
 	if c.plan.Keynote > 0 && c.plan.Part == 0 {
 		undone("the keynote's coverage", c.checkCoverage(ctx))
 	}
-	// Reports that were never acknowledged are in the simulation but not in the cluster, so digests would differ.
-	if c.plan.CheckReports > 0 && c.result.Reports.Acked == c.result.Reports.Offered {
-		for room, asked := range c.roomsToJudge(sampled) {
-			undone("digests", c.checkDigests(ctx, room, asked))
-		}
+	if c.plan.CheckReports == 0 {
+		return
 	}
-	c.countStorm()
-	c.result.Premature = countPremature(c.asked, c.delayed)
-	for _, t := range c.asked {
-		c.result.Ticket(t.due, t.wait, t.outcome)
+	if c.result.Reports.Acked != c.result.Reports.Offered {
+		c.complain("no digest is compared, as the cluster lacks the reports that it never acknowledged")
+		return
+	}
+	rooms := c.roomsToJudge(sampled)
+	// The keynote goes first, as the time may not do for all.
+	for _, room := range slices.SortedFunc(maps.Keys(rooms), func(a, b *mix.Room) int { return a.First - b.First }) {
+		what := "a small room's digests"
+		if c.isKeynote(room) {
+			what = "the keynote's digests"
+		}
+		undone(what, c.checkDigests(ctx, room, rooms[room]))
+	}
+}
+
+// noteUndone counts a check that could not be made, unless err is nil.
+func (c *conductor) noteUndone(what string, err error) {
+	if err != nil {
+		c.count(func() { c.result.Checks.Undone++ })
+		c.complain("checking %s: %s", what, tally.Reason(err))
 	}
 }
 
@@ -149,5 +159,5 @@ func (c *conductor) closed(ctx context.Context, t truth.Ticket) (*verdict.Verdic
 }
 
 func (c *conductor) closingPatience() time.Duration {
-	return max(time.Until(c.plan.Closes().Add(c.plan.Drain+closingTime)), probePatience)
+	return max(time.Until(c.finalBy), probePatience)
 }

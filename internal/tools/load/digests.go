@@ -4,10 +4,11 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"example.com/freezeframe/internal/diagnosis/rules"
 	"example.com/freezeframe/internal/diagnosis/verdict"
@@ -27,21 +28,11 @@ const (
 	judgedRooms = 200
 	// A room of hugeRoom seats is too large to export, as is a storm's. Of their tickets, sampledTickets are judged again.
 	hugeRoom, sampledTickets = 100_000, 100
-	// replayCost is several times the CPU that it takes to make a report again and build its lane.
-	replayCost = 20 * time.Microsecond
-	// stormReplayCost is the same for a storm, whose viewers share no physics, and whose tickets each judge all of them.
-	stormReplayCost = 300 * time.Microsecond
+	// askedAtOnce is how many of a room's tickets are asked again at a time.
+	askedAtOnce = 4
 )
 
-// replayTime is what the checks are allowed for making the keynote's reports again.
-func (c *conductor) replayTime() time.Duration {
-	reports := min(c.plan.CheckReports, c.plan.Keynote*int(c.plan.Closes().Sub(c.plan.KeynoteStart()).Seconds()))
-	cost := replayCost
-	if c.plan.Storm {
-		cost = stormReplayCost
-	}
-	return time.Duration(reports/runtime.GOMAXPROCS(0)) * cost
-}
+func (c *conductor) isKeynote(room *mix.Room) bool { return room.First < c.plan.Keynote }
 
 // roomsToJudge picks the rooms to be judged offline, each with its tickets that got a verdict in the run.
 func (c *conductor) roomsToJudge(sampled map[*mix.Room][]crowd.Sample) map[*mix.Room][]*ticket {
@@ -54,6 +45,10 @@ func (c *conductor) roomsToJudge(sampled map[*mix.Room][]crowd.Sample) map[*mix.
 		if _, known := chosen[room]; t.verdict != nil && (known || t.verdict.Status == verdict.Final && len(chosen) < judgedRooms) {
 			chosen[room] = append(chosen[room], t)
 		}
+	}
+	// Every part would make the same room again.
+	if keynote := c.rooms.Room(0); c.plan.Part > 0 && c.tooLarge(keynote) {
+		delete(chosen, keynote)
 	}
 	return chosen
 }
@@ -86,15 +81,10 @@ func (c *conductor) checkDigests(ctx context.Context, room *mix.Room, asked []*t
 		asked = append(asked, sample(slices.DeleteFunc(c.stormFinals(), unknown), sampledTickets)...)
 		c.say("asking %d tickets on room %s again, and judging them offline", len(again), room.ID)
 	}
-	verdicts := make([]*verdict.Verdict, len(again))
-	for i, t := range again {
-		var err error
-		verdicts[i], err = ask(ctx, t)
-		if err != nil {
-			return err
-		}
-		if theirs := verdicts[i].RulesVersion; theirs != rules.Version {
-			c.complain("no digest is compared, as the servers have version %d of the rules, and the benchmark has %d", theirs, rules.Version)
+	verdicts := c.askAgain(ctx, again, ask)
+	for _, v := range verdicts {
+		if v != nil && v.RulesVersion != rules.Version {
+			c.complain("no digest is compared, as the servers have version %d of the rules, and the benchmark has %d", v.RulesVersion, rules.Version)
 			return nil
 		}
 	}
@@ -107,6 +97,9 @@ func (c *conductor) checkDigests(ctx context.Context, room *mix.Room, asked []*t
 		c.say("the room has been made again")
 	}
 	for i, t := range again {
+		if verdicts[i] == nil {
+			continue
+		}
 		want, err := whole.Verdict(ctx, room.ID, t.Participant, clock.Span{From: t.From, To: t.To}, query.Options{})
 		if err != nil {
 			return err
@@ -123,6 +116,25 @@ func (c *conductor) checkDigests(ctx context.Context, room *mix.Room, asked []*t
 		}
 	}
 	return nil
+}
+
+// askAgain returns the tickets' verdicts. One that gets none has nil, and counts as a check that could not be made.
+func (c *conductor) askAgain(ctx context.Context, tickets []truth.Ticket, ask func(context.Context, truth.Ticket) (*verdict.Verdict, error)) []*verdict.Verdict {
+	verdicts := make([]*verdict.Verdict, len(tickets))
+	var asking errgroup.Group
+	asking.SetLimit(askedAtOnce)
+	for i, t := range tickets {
+		asking.Go(func() error {
+			v, err := ask(ctx, t)
+			if err == nil {
+				verdicts[i] = v
+			}
+			c.noteUndone("a ticket's digest", err)
+			return nil
+		})
+	}
+	_ = asking.Wait() // none can fail
+	return verdicts
 }
 
 // tooLarge reports whether a room is too large to export, or to judge all its tickets again.
@@ -183,7 +195,7 @@ func (c *conductor) compare(room *mix.Room, t truth.Ticket, got, want *verdict.V
 	if got.Status == verdict.Final {
 		checks.Final++
 	}
-	if room.First < c.plan.Keynote {
+	if c.isKeynote(room) {
 		checks.Keynote++
 	}
 	if got.Digest != want.Digest {
@@ -197,7 +209,7 @@ func (c *conductor) compare(room *mix.Room, t truth.Ticket, got, want *verdict.V
 // A third end early, so that even a short run has final verdicts to check.
 func (c *conductor) freshTickets(room *mix.Room, within world.Span) (tickets []truth.Ticket) {
 	count := roomTickets
-	if room.First < c.plan.Keynote {
+	if c.isKeynote(room) {
 		count = keynoteTickets
 	}
 	for i := range count {

@@ -37,10 +37,12 @@ type Options struct {
 	KeepWrong string
 	// Profiles, if set, is the directory to which the nodes' CPU profiles of the measured time are written.
 	Profiles string
+	// CheckTime bounds the checks after the run.
+	CheckTime time.Duration
+	// Unchecked, if set, is given the run's figures before the checks begin.
+	Unchecked func(*tally.Result)
 	// away is the time for which a process of the cluster is killed or paused, if one is.
 	away world.Span
-	// ownCluster says that it has no rooms but this run's.
-	ownCluster bool
 }
 
 // conductor runs everything of a part but its participants.
@@ -53,6 +55,8 @@ type conductor struct {
 	config apiclient.Config
 	// unanswered has a place for each ticket that is on its way.
 	unanswered *semaphore.Weighted
+	// finalBy is until when the checks wait for verdicts to turn final.
+	finalBy time.Time
 
 	mu      sync.Mutex
 	result  *tally.Result
@@ -142,13 +146,38 @@ func (c *conductor) run(ctx context.Context) error {
 	beside.Wait()
 	debug.SetGCPercent(usualGC)
 	if err == nil && !p.AckOnly {
-		c.say("checking")
+		c.gradeAll()
+		c.showUnchecked()
+		c.say("checking, for %v at most", c.CheckTime)
 		c.check(ctx, samples)
+		c.countTickets(c.result)
 	}
 	if err != nil {
 		return err
 	}
 	return ctx.Err()
+}
+
+// showUnchecked hands out the figures so far, so that checks which are cut short cannot lose them. They do not pass for a checked run's.
+func (c *conductor) showUnchecked() {
+	if c.Unchecked == nil {
+		return
+	}
+	early := tally.New(c.plan.Load)
+	c.count(func() { _ = early.Merge(c.result) }) // of the same load, so it cannot fail
+	c.countTickets(early)
+	early.Checks.Undone++
+	early.Complain("these figures were taken before the checks")
+	c.Unchecked(early)
+}
+
+// countTickets adds the graded tickets to a result.
+func (c *conductor) countTickets(to *tally.Result) {
+	c.countStorm(&to.Storm)
+	to.Premature = countPremature(c.asked, c.delayed)
+	for _, t := range c.asked {
+		to.Ticket(t.due, t.wait, t.outcome)
+	}
 }
 
 // openLoop makes this part's share of the calls, each at its own time in the measured time, however slow the others are.

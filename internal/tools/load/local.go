@@ -98,7 +98,6 @@ func RunLocal(ctx context.Context, load plan.Load, local Local, options Options)
 
 	load.Start = StartSoon()
 	p := &plan.Plan{Load: load, Target: TargetOf(&cluster.Manifest)}
-	options.ownCluster = true
 	if local.Fault != NoFault {
 		options.away = world.Span{From: p.Upset().UnixMilli(), To: p.Upset().Add(local.FaultFor).UnixMilli()}
 	}

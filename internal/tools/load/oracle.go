@@ -3,7 +3,6 @@ package load
 import (
 	"context"
 	"io"
-	"strings"
 	"time"
 
 	"example.com/freezeframe/internal/apiclient"
@@ -22,49 +21,89 @@ type reportID struct {
 	seq     int64
 }
 
+// An export's evidence covers the two minutes before each of its reports and the half minute after, on the relays that those name.
+// A node reads all the span's reports to find them, so of a large room only excerpts are exported. The lengths are in ms.
+const excerptLength, excerptEvery = 2000, 120_000
+
 // oracle returns a query service on the room as the simulator makes it again, and on the cluster's export of other rooms' evidence.
 // If punctual is set it leaves out what the cluster saved late, and so judges as a verdict did while it was final.
 func (c *conductor) oracle(ctx context.Context, room *mix.Room, until int64, punctual bool) (*query.Service, error) {
-	// To find the evidence a node reads all the room's reports, which in a storm takes minutes. A room that is alone has none.
-	if alone := c.ownCluster && room.Size == c.plan.Participants; alone && !punctual {
-		return rebuild(ctx, room, until, strings.NewReader(""), false)
-	}
-	span, evidence := clock.Always, apiclient.OnlyEvidence
-	if until != span.To {
-		span = clock.Span{From: room.Open.From - readsAfter, To: until}
+	spans, evidence := []clock.Span{clock.Always}, apiclient.OnlyEvidence
+	if c.tooLarge(room) {
+		spans = excerpts(room.Open.From, min(room.Open.To, until))
+	} else if until != clock.Always.To {
+		spans = []clock.Span{{From: room.Open.From - readsAfter, To: until}}
 	}
 	if punctual {
 		evidence = apiclient.WithEvidence
 	}
-	export, err := c.nodes.Client().ExportWith(ctx, room.ID, span, evidence)
-	// All parts ask for the keynote at once, and a node takes only a few exports of one room.
-	for err != nil && apiclient.Temporary(err) && sleep.For(ctx, time.Second) {
-		export, err = c.nodes.Client().ExportWith(ctx, room.ID, span, evidence)
+	again := newRemake(room, punctual)
+	take := func(span clock.Span) error {
+		export, err := c.nodes.Client().ExportWith(ctx, room.ID, span, evidence)
+		if err != nil {
+			return err
+		}
+		defer export.Close()
+		return again.take(export)
 	}
-	if err != nil {
-		return nil, err
+	for _, span := range spans {
+		err := take(span)
+		// A node takes only a few exports at once. Evidence that is taken twice counts once.
+		for err != nil && apiclient.Temporary(err) && sleep.For(ctx, time.Second) {
+			c.say("exporting room %s again, after: %v", room.ID, err)
+			err = take(span)
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
-	defer export.Close()
-	return rebuild(ctx, room, until, export, punctual)
+	if c.tooLarge(room) {
+		c.say("other rooms' evidence has been exported for %d excerpts of room %s", len(spans), room.ID)
+	}
+	return again.replay(ctx, until)
 }
 
-// rebuild takes from an export only the other rooms' votes, and which of the room's own reports were late.
-func rebuild(ctx context.Context, room *mix.Room, until int64, export io.Reader, punctual bool) (*query.Service, error) {
-	rooms, omitted := offline.New(offline.Options{}), map[reportID]bool{}
-	err := recording.Read("the export of room "+room.ID, export, func(line *recording.Line) error {
+// excerpts returns short spans whose evidence covers all of a longer one. They are counted from its end, when the room is full.
+func excerpts(from, to int64) (spans []clock.Span) {
+	for end := to - excerptLength; end > from; end -= excerptEvery {
+		spans = append(spans, clock.Span{From: end - excerptLength, To: end})
+	}
+	return spans
+}
+
+// remake is a room that the simulator makes again.
+type remake struct {
+	room     *mix.Room
+	punctual bool
+	evidence *offline.Rooms
+	omitted  map[reportID]bool
+}
+
+func newRemake(room *mix.Room, punctual bool) *remake {
+	return &remake{room: room, punctual: punctual, evidence: offline.New(offline.Options{}), omitted: map[reportID]bool{}}
+}
+
+// take reads from an export only the other rooms' votes, and which of the room's own reports were late.
+func (m *remake) take(export io.Reader) error {
+	return recording.Read("the export of room "+m.room.ID, export, func(line *recording.Line) error {
 		switch {
-		case line.Evidence != nil && (!punctual || !line.Evidence.Late):
-			return rooms.Add(line)
-		case line.IsReport && punctual && line.Late:
-			omitted[reportID{line.Session.ID, line.Report.Seq}] = true
+		case line.Evidence != nil && (!m.punctual || !line.Evidence.Late):
+			return m.evidence.Add(line)
+		case line.IsReport && m.punctual && line.Late:
+			m.omitted[reportID{line.Session.ID, line.Report.Seq}] = true
 		}
 		return nil
 	})
-	if err != nil {
-		return nil, err
-	}
-	return rooms.Replay(ctx, offline.Source{Room: room.ID, Seats: room.Size, Add: func(to *offline.Rooms, seat int) error {
-		return regenerate(to, room, seat, until, omitted)
+}
+
+// replay makes the reports that end before a time.
+func (m *remake) replay(ctx context.Context, until int64) (*query.Service, error) {
+	return m.evidence.Replay(ctx, offline.Source{Room: m.room.ID, Seats: m.room.Size, Add: func(to *offline.Rooms, seat int) error {
+		// One lane of a storm takes minutes.
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		return regenerate(to, m.room, seat, until, m.omitted)
 	}})
 }
 

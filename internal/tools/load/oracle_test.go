@@ -29,7 +29,11 @@ func TestOnlyAPunctualOracleLeavesOutLateReports(t *testing.T) {
 	_ = w.Flush()
 	span := clock.Span{From: room.Open.From, To: stream.Person.JoinedAt + 30_000}
 	reports := func(punctual bool) int {
-		service, err := rebuild(t.Context(), room, span.To+readsAfter, bytes.NewReader(export.Bytes()), punctual)
+		again := newRemake(room, punctual)
+		if err := again.take(bytes.NewReader(export.Bytes())); err != nil {
+			t.Fatal(err)
+		}
+		service, err := again.replay(t.Context(), span.To+readsAfter)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -55,7 +59,7 @@ func BenchmarkOracle(b *testing.B) {
 	room := rooms.Room(0)
 	for b.Loop() {
 		began := time.Now()
-		service, err := rebuild(b.Context(), room, clock.Always.To, new(bytes.Buffer), false)
+		service, err := newRemake(room, false).replay(b.Context(), clock.Always.To)
 		if err != nil {
 			b.Fatal(err)
 		}

@@ -152,8 +152,7 @@ func (t *stormTicket) ownReportsAcknowledged() bool {
 }
 
 // countStorm counts the tickets, whose outcomes are now known.
-func (c *conductor) countStorm() {
-	storm := &c.result.Storm
+func (c *conductor) countStorm(storm *tally.Storm) {
 	for _, t := range c.storm {
 		first := t.calls[0]
 		if t.leftOut {
