@@ -43,8 +43,11 @@ This needs an operator key.`,
 					return err
 				}
 				path := func(node string) string { return "/v1/nodes/" + url.PathEscape(node) + "/" + cmd.Name() }
-				if !several {
-					return client.Change(cmd.Context(), path(args[0]), url.Values{"heir": args[1:]})
+				switch cmd.Name() {
+				case "drain", "resume":
+					return client.Change(cmd.Context(), path(args[0]), url.Values{})
+				case "remove", "replace":
+					return client.Dismiss(cmd.Context(), args[0], path(args[0]), url.Values{"heir": args[1:]})
 				}
 				params := url.Values{}
 				if acceptLoss {

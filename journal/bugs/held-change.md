@@ -25,3 +25,19 @@ From cluster version 4 a shorter retention needs a version. That breaks the `set
 Refusing only a change that undoes an earlier one: a script would pass its trial, and fail on the day. A vouch is not ordered: it changes no map, and no command undoes it.
 
 **Cost.** Each command first asks for the status, which takes a second while a node is away.
+
+## A change that was made was answered as not made
+
+**How it showed.** Once, on a starved machine with broken links, a removal took effect and was answered and audited as `not_found`.
+
+**Cause.** A process sends a change to the directory again when the answer is lost, and the directory judged each copy anew. A drained node leaves the map at once, so the second copy found no such node.
+With a version it got 409, "this one was not made". A copy of any other change could get that too if a later change had come between, and one without a version could then be made twice.
+
+**Fix.** Each request gets a random id, and the map keeps those of the latest 64 changes. A copy of one that was made succeeds, and alters nothing. A leader of release 4.0.0 drops the ids, and acts as before.
+The commands also send a slow request to a second node, which is another request. So `member remove` and `replace` take `not_found` for success if `status` listed the node before, and a later map does not.
+
+**Not chosen.** Taking `not_found` for success after any lost answer mends only removals. Knowing a copy by its content and version would take a new drain, sent from a node that is behind, for one that has since been undone.
+
+**Tests.** `TestARemovalWhoseAnswerWasLostSucceeds` gave both wrong answers before the fix. The others are `TestACopyOfAChangeThatWasMadeSucceedsAndAltersNothing` and `TestARemovalThatAnEarlierCopyHasMadeSucceeds`.
+
+**Cost.** The map grows by at most 600 bytes.

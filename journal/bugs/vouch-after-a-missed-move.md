@@ -11,3 +11,16 @@
 **Tests.** `TestAVouchBringsBackAGroupWhoseSurvivorMissedAMove`.
 
 **Cost.** It changes only a vouch that could not succeed before, and was not timed.
+
+## The heir could wait for ever to join
+
+**How it showed.** That test failed once in CI. The emptied heir said for a minute that it had not found its cluster, and `status` never asked for its vouch.
+
+**Cause.** An empty node takes the latest map of the first round of hellos that gives one. If only the survivor had started, that map was from before the heir had joined, so the heir asked to join.
+The directory needed the heir's own copy to elect a leader, so nobody answered. The heir heard of the later map within a second, and went on waiting. An operator would have been stuck in the same way until they restarted it, and nothing told them to.
+
+**Fix.** A node stops asking once any map lists it.
+
+**Test.** `TestAnEmptiedNodeThatFirstSawAMapFromBeforeItJoinedFindsItsPlace` starts the nodes in that order. Without the fix it fails with CI's message.
+
+**Not chosen.** Waiting for all seeds before taking a map. A seed may be dead, and the later map may be at a node that is no seed.

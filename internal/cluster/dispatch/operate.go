@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -254,6 +255,7 @@ func (n *NodeStatus) advise(m *placement.Map, d *Description) {
 // One that does not say which map its sender has seen is sent on this process's. That may be behind, as after a pause,
 // and the change is then sent on a later one only if its caller still waits.
 func (c *Client) Change(ctx context.Context, change placement.Change) error {
+	change.ID = rand.Uint64()
 	for given := change.Seen != 0; ; {
 		if m, _ := c.Map(); !given && m != nil {
 			change.Seen, change.Guessed = m.Version, true

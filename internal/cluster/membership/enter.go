@@ -111,8 +111,8 @@ func (h *Host) enter(ctx context.Context) error {
 	e := h.newEntry(ctx)
 	defer e.close()
 	m := h.identity.Load().Map
+	var err error
 	if m == nil {
-		var err error
 		m, err = e.find()
 		if err != nil {
 			return err
@@ -124,12 +124,36 @@ func (h *Host) enter(ctx context.Context) error {
 		return h.node.Follow(m)
 	}
 	if m.NodeAt(h.addr) == nil {
-		if err := h.route.Change(ctx, placement.Change{Action: placement.Join, Addr: h.addr, Zone: h.config.Zone}); err != nil {
+		if m, err = h.join(ctx); err != nil {
 			return fmt.Errorf("join the cluster: %w", err)
 		}
-		m, _ = h.route.Map()
 	}
 	return h.adopt(m)
+}
+
+// join asks the directory to list the node, until it does or any later map shows that it has.
+// The peer that answered first may have been away when this address joined, and the directory may need this very node to elect a leader.
+func (h *Host) join(ctx context.Context) (*placement.Map, error) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answer := make(chan error, 1)
+	asking.Go(func() {
+		answer <- h.route.Change(ctx, placement.Change{Action: placement.Join, Addr: h.addr, Zone: h.config.Zone})
+	})
+	for {
+		m, changed := h.route.Map()
+		if m.NodeAt(h.addr) != nil {
+			return m, nil
+		}
+		select {
+		case <-changed:
+		case err := <-answer:
+			m, _ = h.route.Map()
+			return m, err
+		}
+	}
 }
 
 // entry is the search of a node that has no map. It never founds a cluster by itself: found.go has how one comes to be.

@@ -25,10 +25,12 @@ const (
 type Change struct {
 	// Cluster is the one that the sender means, as its map may have an address that another has taken since.
 	Cluster uint64 `cbor:",omitempty"`
-	Action  Action
-	Addr    string
-	Zone    string `cbor:",omitempty"` // for Join and Rezone
-	Heir    string `cbor:",omitempty"` // for Replace
+	// ID, if set, is the same in all copies of one request, and in no other.
+	ID     uint64 `cbor:",omitempty"`
+	Action Action
+	Addr   string
+	Zone   string `cbor:",omitempty"` // for Join and Rezone
+	Heir   string `cbor:",omitempty"` // for Replace
 	// Settings are those that Configure changes. DeleteOlder confirms a shorter retention.
 	Settings    Settings `cbor:",omitzero"`
 	DeleteOlder bool     `cbor:",omitempty"`
@@ -40,8 +42,15 @@ type Change struct {
 	Now int64 `cbor:"-"`
 }
 
-// Apply returns the map after the change.
+// madeKept is how many ids of changes a map keeps. That is far more than operators make in the seconds for which one is repeated.
+const madeKept = 64
+
+// Apply returns the map after the change, or nil if that has been made already.
 func (m *Map) Apply(c Change) (*Map, error) {
+	// A change whose answer was lost comes again. Judged anew, it could be refused for what it has brought about, or undo a later one.
+	if slices.Contains(m.Made, c.ID) {
+		return nil, nil
+	}
 	next, err := m.changed(c)
 	if c.Action == Join || c.Action == Rezone {
 		return next, err
@@ -54,11 +63,18 @@ func (m *Map) Apply(c Change) (*Map, error) {
 	// One that alters nothing may be a second copy, or may call off a change that is still on its way.
 	if c.Seen == 0 || c.Seen >= m.Commanded || err == nil && next.Settings == m.Settings && slices.Equal(next.Nodes, m.Nodes) {
 		if err == nil {
-			next.Commanded, next.Decided = next.Version, m.decidedAfter(&c)
+			next.Commanded, next.Decided, next.Made = next.Version, m.decidedAfter(&c), m.madeAfter(&c)
 		}
 		return next, err
 	}
 	return nil, apierr.New(apierr.Conflict, "the cluster has taken another change since this one was sent, so this one was not made; send it again if it is still wanted")
+}
+
+func (m *Map) madeAfter(c *Change) []uint64 {
+	if c.ID == 0 {
+		return m.Made
+	}
+	return append([]uint64{c.ID}, m.Made[:min(len(m.Made), madeKept-1)]...)
 }
 
 func (m *Map) changed(c Change) (*Map, error) {

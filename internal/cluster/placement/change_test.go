@@ -33,6 +33,31 @@ func TestAChangeThatWasHeldUpUndoesNoLaterOne(t *testing.T) {
 	}
 }
 
+func TestACopyOfAChangeThatWasMadeSucceedsAndAltersNothing(t *testing.T) {
+	m := Genesis(founders(5, 1), 12)
+	m.Settings = FirstSettings(Settings{}, Settings{})
+	node, heir := m.Nodes[0].Addr, m.Nodes[1].Addr
+	keep := func(d time.Duration) Change { return Change{Action: Configure, Settings: Settings{Retention: d}} }
+	for name, c := range map[string]struct{ made, later Change }{
+		"a drain":       {Change{Action: Drain, Addr: node}, Change{Action: Resume, Addr: node}},
+		"a resume":      {Change{Action: Resume, Addr: node}, Change{Action: Remove, Addr: node}},
+		"a replacement": {Change{Action: Replace, Addr: node, Heir: heir}, Change{Action: Drain, Addr: heir}},
+		"a setting":     {keep(2 * DefaultRetention), keep(3 * DefaultRetention)},
+	} {
+		c.made.ID, c.made.Seen = 1, m.Version
+		after := apply(t, m, c.made)
+		for c.later.ID = 2; c.later.ID <= madeKept; c.later.ID++ {
+			after = apply(t, after, c.later)
+		}
+		if next, err := after.Apply(c.made); next != nil || err != nil {
+			t.Errorf("a copy of %s gave %v, %v", name, next, err)
+		}
+		if kept := len(apply(t, after, c.later).Made); kept != madeKept {
+			t.Errorf("the map keeps %d ids", kept)
+		}
+	}
+}
+
 func TestACallOffCountsThoughItsSenderIsBehind(t *testing.T) {
 	m := Genesis(founders(5, 1), 12)
 	m.Settings = FirstSettings(Settings{}, Settings{})
