@@ -145,7 +145,7 @@ So a mixed lane's panel now has a roster of its own, and to the rest of the code
 ## Under faults
 
 `go run ./test/faults --panel` builds the cluster with a threshold of 1,000, so that the harness's keynotes have a panel. With seed 611 and nine faults, 2,228 verdicts rested on one, and no digest differed from `diagnose`.
-Seeds 6101 and 6102 then had 20 kinds of fault, with nothing timed and 3,815 verdicts on a panel, and again no digest differed. The first stopped early, as [a removal that took effect](../docs/known-issues.md#without-such-a-test) was answered with 404.
+Seeds 6101 and 6102 then had 20 kinds of fault, with nothing timed and 3,815 verdicts on a panel, and again no digest differed. The first stopped early, as [a removal that took effect](../docs/known-issues.md#commands-and-tools) was answered with 404.
 The checker also holds each settled count of `everybody` against the clients' own reports. It passed, but each run had only four such counts. There has still been no round of every fault.
 
 ## Not done
