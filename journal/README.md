@@ -3,9 +3,20 @@
 The journal says why Freezeframe is built as it is. An entry gives a problem, the options with their figures, the choice and the wrong guesses.
 It describes the code of its day, and [the manual](../README.md) describes today's. An entry that was superseded names its successor under its title.
 
-This page lists the design decisions. The notes on single bugs have [their own index](bugs/README.md). A new entry needs a line in one of the two, which `go test ./test/docs` checks.
+This page lists the design decisions by the problem that they solve. The notes on bugs have [their own index](bugs/README.md), by cause. *Partly open* marks an entry that still has [a known issue](../docs/known-issues.md). A new entry needs a line in one of the two indexes, which `go test ./test/docs` checks.
 
-For a first reading, take these ten in order: [rules](rules.md), [suspects](suspects.md), [watermarks](watermarks.md), [right-before-quick](right-before-quick.md), [forgetful-disks](forgetful-disks.md), [sealing](sealing.md), [tickets-in-rounds](tickets-in-rounds.md), [real-storm](real-storm.md), [where-the-time-goes](where-the-time-goes.md) and [fault-harness](fault-harness.md).
+## Ten entries for a newcomer
+
+1. [rules](rules.md) shows how comparing people finds the side of a fault.
+2. [suspects](suspects.md) shows why a blame is withheld while it has a rival.
+3. [watermarks](watermarks.md) says when a verdict can be final.
+4. [right-before-quick](right-before-quick.md) settles the conflicts between promises.
+5. [forgetful-disks](forgetful-disks.md) explains why Raft alone does not keep a report safe.
+6. [sealing](sealing.md) follows reports from the log into history.
+7. [tickets-in-rounds](tickets-in-rounds.md) shows how a ticket is answered from many nodes.
+8. [real-storm](real-storm.md) describes the load that the product is built for.
+9. [where-the-time-goes](where-the-time-goes.md) sets its cost beside the hardware's limit.
+10. [fault-harness](fault-harness.md) shows how the promises are checked from outside.
 
 ## Commits
 
@@ -32,7 +43,6 @@ Their figures cannot be measured again on the very same code.
 - [other-rooms](other-rooms.md): A small room's ticket uses the evidence of other rooms on its relay. *Partly superseded by [owners-of-votes](owners-of-votes.md).*
 - [echo](echo.md): A control reads the timing of the trouble on other relays. *Superseded by [weighing-causes](weighing-causes.md).*
 - [controls](controls.md): A control tells a provider's fault from a relay's. *Partly superseded by [weighing-causes](weighing-causes.md), [timing](timing.md), [cohorts](cohorts.md) and [owners-of-votes](owners-of-votes.md).*
-- [kept-totals](kept-totals.md): What the totals of all relays and the searches for cohorts cost at the peak: pools, digests, and work that fed an overload.
 - [cohorts](cohorts.md): Tags show which provider, release or country shared a fault. *Partly superseded by [timing](timing.md).*
 - [timing](timing.md): When a fault began, and how far it reached, decide what counts cannot.
 - [two-faults-in-phases](two-faults-in-phases.md): An episode with two faults is cut into phases.
@@ -43,10 +53,11 @@ Their figures cannot be measured again on the very same code.
 - [wrong-answers](wrong-answers.md): Five ways to a wrong verdict, and which of them the reports can reveal.
 - [twin-worlds](twin-worlds.md): Some rare faults leave the same reports as common ones, so no rule can tell them apart.
 - [twin-witness-claims-health](twin-witness-claims-health.md): Why a witness who falsely claims health cannot be found out.
-- [Rules 6 against rules 5](rules-6.md).
+- [rules-6](rules-6.md): Rules 6 against rules 5, on the same rooms.
+- [rules-7](rules-7.md): Rules 7 against rules 6 and 5, on the same rooms.
 - [lost-once-or-twice](lost-once-or-twice.md): An uplink loses a packet once and a relay twice, which tells them apart.
 - [weighing-causes](weighing-causes.md): The control weighs a relay's fault against a provider's by their likelihoods.
-- [chronic-relay](chronic-relay.md): A relay that fails its people one at a time is surveyed over 90 s.
+- [chronic-relay](chronic-relay.md): A relay that fails its people one at a time is surveyed over 90 s. *Partly open.*
 
 ## Time and finality
 
@@ -57,8 +68,8 @@ Their figures cannot be measured again on the very same code.
 - [margin](margin.md): Silent sessions get a margin, and a gateway that stays overloaded lapses.
 - [status-in-rounds](status-in-rounds.md): When a verdict that took several rounds of questions is final.
 - [debts](debts.md): A ticket counts the reports that are owed without visiting every session.
-- [The serving clocks' model on several shards](wide-model.md).
-- [Where two promises conflict](right-before-quick.md).
+- [wide-model](wide-model.md): The seeded model of the serving clocks runs on several shards.
+- [right-before-quick](right-before-quick.md): Where two promises conflict, the right answer wins over the quick one.
 
 ## Taking reports in
 
@@ -100,13 +111,15 @@ Their figures cannot be measured again on the very same code.
 - [fewer-rasters](fewer-rasters.md): One raster serves all of a page's probes, and is filled outside the lane's lock.
 - [reads-without-a-leader](reads-without-a-leader.md): A ticket reads from any two copies, without the leader.
 - [owners-of-votes](owners-of-votes.md): A ticket asks the owner of a relay's votes, and not every shard.
+- [kept-totals](kept-totals.md): What the totals of all relays and the searches for cohorts cost at the peak: pools, digests, and work that fed an overload. *Partly open.*
 - [ticket-cpu](ticket-cpu.md): Where a ticket's CPU goes.
 - [judging-cpu](judging-cpu.md): The rules and the decoding of a ticket, made cheaper by small steps. No large one keeps the findings.
 - [ticket-path](ticket-path.md): A first round finds the lanes that the later ones need, and what a ticket costs on its way there.
-- [waits-on-a-million](waits-on-a-million.md): A ticket on a million waited in queues and behind timelines, and what ended each wait.
+- [waits-on-a-million](waits-on-a-million.md): A ticket on a million waited in queues and behind timelines, and what ended each wait. *Partly open.*
 - [ticket-tail](ticket-tail.md): What made the slowest tickets slow at the peak.
 - [ticket-shapes](ticket-shapes.md): What tickets cost in galleries, under reused ids and on old keynotes.
 - [storm-on-a-million](storm-on-a-million.md): What a storm of tickets costs in a room of a million.
+- [panel](panel.md): A large room's verdicts compare one viewer in 32, and why not one exact merged view. *Partly open.*
 - [asking-again](asking-again.md): A storm's polls seldom have unchanged inputs. Those that do are not judged again.
 - [holding-tickets](holding-tickets.md): A ticket is held until its verdict changes, or briefly for its person's gathered reports.
 - [reading-recordings](reading-recordings.md): How `diagnose` reads a large recording quickly.
@@ -117,7 +130,7 @@ Their figures cannot be measured again on the very same code.
 - [weighing-readings](weighing-readings.md): Each reading of a text is weighed against the person's episodes.
 - [observations](observations.md): A verdict tells what happened beside episodes, and answers the complaint first.
 - [desk](desk.md): A help desk gets one private note for each ticket.
-- [What a reading leaves unused](unused-words.md).
+- [unused-words](unused-words.md): Words that a reading leaves unused can have a ticket asked back. *Partly open.*
 - [whose-ticket](whose-ticket.md): Ask unless the writer's own words name one person, and list the episodes at other times.
 
 ## Incidents, timelines and the console
@@ -127,7 +140,7 @@ Their figures cannot be measured again on the very same code.
 - [views-of-a-million](views-of-a-million.md): What timelines cost in a room of a million.
 - [after-an-event](after-an-event.md): An event's summary was first made from windows alone. *Partly superseded by [one-reader](one-reader.md).*
 - [console](console.md): How the console shows a keynote, and the ways into it.
-- [one-reader](one-reader.md): Pages are sums of people's own verdicts.
+- [one-reader](one-reader.md): Pages are sums of people's own verdicts. *Partly open.*
 
 ## Clients
 
@@ -152,20 +165,20 @@ Their figures cannot be measured again on the very same code.
 - [replication-cost](replication-cost.md): What replication costs, and where the log is kept. *Partly superseded by [log-beat](log-beat.md).*
 - [log-beat](log-beat.md): Nodes and gateways write a busy log on one beat. *Partly superseded by [hubs](hubs.md).*
 - [elections](elections.md): A leader is elected in under half a second.
-- [slow-machines](slow-machines.md): A node that gets far less CPU than the others hands them its work.
+- [slow-machines](slow-machines.md): A node that gets far less CPU than the others hands them its work. *Partly open.*
 - [forgetful-disks](forgetful-disks.md): How a copy starts on a disk that may have forgotten its writes.
 - [anchors](anchors.md): How a copy restarts while a peer is dead.
 - [power-cut-with-a-node-away](power-cut-with-a-node-away.md): Why a power cut needs a vouch if one node stays away.
 - [catching-up](catching-up.md): A copy that is far behind fetches only the difference.
 - [init](init.md): Only `init` founds a cluster.
 - [growth](growth.md): A cluster gains shards as it grows.
-- [Growth under overload](growth-under-overload.md): A move goes on once the new copy keeps up with its leader.
+- [growth-under-overload](growth-under-overload.md): A move goes on once the new copy keeps up with its leader.
 - [zones-after-a-death](zones-after-a-death.md): Why a dead node's copies can all go to one node of its zone.
 - [regions](regions.md): What changes when the zones are 250 ms apart.
 - [cluster-settings](cluster-settings.md): Settings belong to the cluster, and not to a node's flags.
 - [rpc-libraries](rpc-libraries.md): Our calls between processes, measured against gRPC, DRPC and Connect.
-- [A second way to every node](detours.md).
-- [A restore records whether it is a trial](trial-or-replacement.md).
+- [detours](detours.md): A call gets around a broken link through another node.
+- [trial-or-replacement](trial-or-replacement.md): A restore records whether it is a trial.
 
 ## Storage and erasure
 
@@ -177,8 +190,8 @@ Their figures cannot be measured again on the very same code.
 - [s3-identity](s3-identity.md): How a node gets its credentials for the object store, and retries.
 - [erasure](erasure.md): How erased and expired data is kept from coming back. *Partly superseded by [numbered-erasures](numbered-erasures.md).*
 - [numbered-erasures](numbered-erasures.md): Erasures are numbered, and a restore repeats them before it serves.
-- [Tombstones that name sessions](session-tombstones.md).
-- [erased-data-returns](erased-data-returns.md): Four ways in which erased data returned were closed one by one, and why no ledger was built.
+- [session-tombstones](session-tombstones.md): An erasure remembers the sessions that it covered, and not only its time.
+- [erased-data-returns](erased-data-returns.md): Four ways in which erased data returned were closed one by one, and why no ledger was built. *Partly open.*
 
 ## Deployment and upgrades
 
@@ -198,7 +211,7 @@ Their figures cannot be measured again on the very same code.
 - [harder-kinds](harder-kinds.md): The simulator gained the families of faults that recordings showed it to lack.
 - [fault-harness](fault-harness.md): A harness checks the promises from outside, under faults.
 - [wide-simulation](wide-simulation.md): The consensus is simulated with snapshots, damage and full disks.
-- [record-4.0.0](record-4.0.0.md): What the checks of 4.0.0 from outside found.
+- [record-4.0.0](record-4.0.0.md): What the checks of 4.0.0 from outside found. *Partly open.*
 - [changed-tests-4.0.0](changed-tests-4.0.0.md): Which tests 4.0.0 changed, and whether their successors are as strict.
 - [splitting-the-shard](splitting-the-shard.md): Incidents, the people index, notes and erasure left the shard's package. It also counts the source, and says why the tests were slow.
 - [quick-ci](quick-ci.md): CI runs its steps side by side, and deals serial tests over processes.
@@ -212,14 +225,12 @@ Their figures cannot be measured again on the very same code.
 - [runs-of-1.0.0](runs-of-1.0.0.md): The measured runs of 1.0.0. *Partly superseded by [performance](../docs/performance.md).*
 - [large-runs](large-runs.md): The runs of 2.0.0 on many machines.
 - [many-machines](many-machines.md): The runs of 4.0.0 on many machines.
-- [many-machines-5](many-machines-5.md): The runs of 5.0.0 on many machines.
+- [many-machines-5](many-machines-5.md): The runs of 5.0.0 on many machines. *Partly open.*
 - [cost-of-right-answers](cost-of-right-answers.md): What the controls and the gateways' clocks cost in CPU. *Partly superseded by [owners-of-votes](owners-of-votes.md) and [a-third-of-the-cpu](a-third-of-the-cpu.md).*
 - [a-third-of-the-cpu](a-third-of-the-cpu.md): How near 4.0.0 came to a third of 3.1.0's CPU.
 - [runs-of-3](runs-of-3.md): Overload, tickets by shape, JSON and churn, as measured up to 3.1.0.
 - [targets-4.0.0](targets-4.0.0.md): Each target of 4.0.0 for cost and scale, with its figure and what stops it.
-- [What the fixes of bugs after `427a993f` cost](cost-of-the-bug-fixes.md).
-- [Digests in a room of over 100,000](digests-in-a-large-room.md).
+- [cost-of-the-bug-fixes](cost-of-the-bug-fixes.md): What the fixes of bugs after `427a993f` cost.
+- [digests-in-a-large-room](digests-in-a-large-room.md): The cluster's digests were compared with those of `diagnose` in a room of over 100,000.
 - [real-storm](real-storm.md): The benchmark's real storm, with viewers who all differ and callers who poll.
-- [where-the-time-goes](where-the-time-goes.md): The main job's time beside the hardware's limit, and what stands in the way.
-- [panel](panel.md): A large room's verdicts compare one viewer in 32, and why not one exact merged view.
-- [rules-7](rules-7.md): Rules 7 against rules 6 and 5, on the same rooms.
+- [where-the-time-goes](where-the-time-goes.md): The main job's time beside the hardware's limit, and what stands in the way. *Partly open.*
