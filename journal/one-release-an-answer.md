@@ -34,8 +34,44 @@ The pass that has old incidents judged again already reads every old lane. It no
 Those are late votes, so a verdict that they change is `revised`, and no final changes in silence. The pass had also counted by the old rules, and so would not have noted the relay's trouble.
 
 After the upgrade from 1.0.0, verdicts waited for such a pass. Here that would keep every old verdict that reads other rooms provisional for days at the peak, for the sake of a few.
-So only somebody who never connected waits, and only on a time from before the upgrade. The right answer wins over P47 there. The gateway asks the shards how far they are before it reads the votes, as the pass may end in between.
+So only somebody who never connected waits, and only on a time from before the upgrade. The gateway asks the shards how far they are before it reads the votes, as they may be added in between.
 At first a repeated question was final all the same, since it is not judged again while its stamp stands. Such a verdict now leaves no precedent.
+
+### The ticket's own minutes first
+
+That person at first waited for the whole pass, which broke P47. Release 4.0.0 left no trace of such people but their reports, so some reading cannot be avoided.
+
+| option | why not, or why |
+| --- | --- |
+| give the final at once, and revise it | The final blames the person's own line for a relay that nobody reached |
+| go through history newest first | A ticket on last week still waits for days |
+| read the other rooms within the ticket | At the peak, three minutes are 270 million reports |
+| **the ticket names its minutes, and each leader searches those first** | Chosen. The wish and the progress are in the log, so every copy agrees on when the wait is over |
+
+A search looks each old lane up in the index of blocks, reads only the blocks of those minutes, and counts only the lanes in which somebody had no connection.
+In the test, a ticket behind 40 older rooms is settled after at most 13 entries, where the pass takes 52. The search has not been timed at the peak.
+
+The end of a wait had a race. An owner keeps the settled votes that it has gathered until a notice comes, and the notices of added votes went out in the background. So the leader now tells the owners before it proposes the entry that ends a wait.
+
+### Taking votes back
+
+Release 4.0.0 gave each report a vote, so a session that reported twice a second had two. A report that lasts a little more or less than a second now and then does the same.
+
+| option | why not, or why |
+| --- | --- |
+| mark the lane's votes as erased, and count them under a new id | Troubles, cohorts' marks and late reports all name the lane by that id |
+| a kind of tally that subtracts | Every sum, cache and codec would have to know it |
+| **a correction whose counts wrap around** | Chosen. All sums are right as they are. Only the count of late reports, the export and one guess at who has been heard looked at a single tally |
+
+The pass counts each lane by both releases' rules, and takes back no more than their difference. So the votes of reports that it did not read, such as those that have expired, stay.
+
+## Pages and issued verdicts without an upgraded copy
+
+A node of 4.0.0 takes only tickets from its peers. That is enough for a list of all witnesses, and for what is issued or shared, which are made from its answer.
+The upgraded process hears those tickets first all the same, as a note must say how the room stood before it was read, or an erasure could miss it.
+
+For a toll, the gateway exports the room from the old lanes and counts as `diagnose` does. That stops at 100,000 reports, to keep within a page's time.
+Beyond them a summary is an estimate and says so. A refusal there would keep P8 and break P31, and would leave the agent with nothing. `affected.csv` has no place for such a mark, and P54 allows its 503.
 
 ## What the harness found
 
@@ -58,6 +94,6 @@ Six nodes and an edge were also rolled by hand, with a room of 1,500. No call fa
 
 ## What is left
 
-- A page, a list of all witnesses and an issued verdict cannot be passed to a node of 4.0.0, which takes only tickets from its peers.
-- Another verdict can be final before the added votes come, and is revised if they change it.
-- A vote cannot be taken back, as counts only add up. So a session that reported twice a second keeps both.
+- A large room's toll is an estimate while one of its shards has no upgraded copy. A design could mend that, by fetching the room a lane at a time, but not within a page's time.
+- Another verdict can be final before its votes are corrected, and is revised if that changes it.
+- No vote can be added until the version has risen, as a node may yet go back. So somebody who never connected waits for the end of the upgrade.

@@ -1,6 +1,6 @@
 # docs/kubernetes.md leads through these.
 
-# The image that scripts/release makes, where you have pushed it: registry.example.com/freezeframe:4.0.0.
+# The image that scripts/release makes, where you have pushed it: registry.example.com/freezeframe:5.0.0.
 image: ""
 imagePullSecrets: []
 

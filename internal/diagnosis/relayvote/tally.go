@@ -171,6 +171,7 @@ func Sum(tallies []Tally, seconds Seconds) []Tally {
 		}
 		AddCounts(sum.Counts[t.First-seconds.First:], t.Counts)
 	}
+	maps.DeleteFunc(rooms, func(_ RoomID, sum Tally) bool { return len(sum.Within(seconds).Counts) == 0 }) // all their votes were taken back
 	return slices.SortedFunc(maps.Values(rooms), func(a, b Tally) int { return bytes.Compare(a.Room[:], b.Room[:]) })
 }
 

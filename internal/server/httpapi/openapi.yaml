@@ -1648,7 +1648,7 @@ components:
         release: {type: string, description: The version of the process that answered.}
         cluster: {type: string}
         map_version: {type: integer}
-        cluster_version: {type: integer, description: "It rises once every process runs a release that knows the next one, and is 5 for release 4.0.0."}
+        cluster_version: {type: integer, description: "It rises once every process runs a release that knows the next one, and is 6 for release 4.0.0 and 7 for 5.0.0."}
         settings:
           type: object
           properties:
