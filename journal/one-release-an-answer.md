@@ -73,6 +73,9 @@ The upgraded process hears those tickets first all the same, as a note must say 
 For a toll, the gateway exports the room from the old lanes and counts as `diagnose` does. That stops at 100,000 reports, to keep within a page's time.
 Beyond them a summary is an estimate and says so. A refusal there would keep P8 and break P31, and would leave the agent with nothing. `affected.csv` has no place for such a mark, and P54 allows its 503.
 
+Six nodes of 4.0.0 were rolled once, on a busy machine. With one upgraded, its summary of 95,200 reports took 1.4 and 1.6 s, and had the lost time that it had in the end, which was not that of 4.0.0.
+A ticket on a relay that nobody had reached named it 0.8 s after the version rose.
+
 ## What the harness found
 
 A stopping node closes its way to the leaders before it stops answering its peers. Asked to announce late reports in between, it said that their owners were out of reach, and three posts got 503 in one run.

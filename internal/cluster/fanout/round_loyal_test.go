@@ -84,7 +84,7 @@ func TestAHugeRoomHedgesOnlyTheRoundsThatACopyNeedNotPrepareFor(t *testing.T) {
 		"a search for a name":  {askRequest{Questions: []*scan.Question{{Find: ticketparse.Mention{{Typed: "Anna"}}}}}, false},
 	} {
 		c.request.Room.Lanes = 62
-		if hedged := !(&round{request: c.request}).spread().loyal; hedged != c.hedged {
+		if hedged := !(&round{router: new(Router), request: c.request}).spread().loyal; hedged != c.hedged {
 			t.Errorf("%s is hedged: %v", name, hedged)
 		}
 	}
