@@ -17,7 +17,10 @@ import (
 type Share struct {
 	// sure and most give its places on so many cores, without and with those that it borrows.
 	sure, most func(cores int) int
-	running    atomic.Int32
+	// urgent work does not count the places of other kinds. Those are often taken by work that only waits for a core or a lock,
+	// so they can add up to all cores while a third are idle. It borrows for as long as reports keep up.
+	urgent  bool
+	running atomic.Int32
 }
 
 // The shares. The sure ones add up to more than all cores, as each kind also waits for locks and disks in its places.
@@ -29,7 +32,7 @@ var (
 	// Joins is for the TLS handshakes of those who join or reload.
 	Joins = &Share{sure: atMost(1, 4), most: atMost(1, 2)}
 	// Tickets is for a room's questions to its lanes. The rest of a ticket's work follows those, and needs some cores too.
-	Tickets = &Share{sure: atMost(1, 4), most: atMost(3, 4)}
+	Tickets = &Share{sure: atMost(2, 5), most: atLeast(3, 4), urgent: true}
 	// Pages is for the dear questions on a large room, such as a timeline's.
 	Pages = &Share{sure: atMost(1, 8), most: atMost(1, 3)}
 	// Incidents is for the monitor's readings of every room: its searches for cohorts, and its controls.
@@ -55,8 +58,11 @@ func (s *Share) Places() int {
 }
 
 func (s *Share) places(cores, takenByOthers int, reportsAreBehind bool) int {
-	if reportsAreBehind {
+	switch {
+	case reportsAreBehind:
 		return s.sure(cores)
+	case s.urgent:
+		return s.most(cores)
 	}
 	return min(max(cores-takenByOthers, s.sure(cores)), s.most(cores))
 }

@@ -14,10 +14,12 @@ func TestPlaces(t *testing.T) {
 		want         int
 	}{
 		"tickets borrow idle cores":            {Tickets, 8, 0, false, 6},
-		"only those that others leave":         {Tickets, 8, 5, false, 3},
-		"but are sure of their share":          {Tickets, 8, 9, false, 2},
-		"and have no more while reports lag":   {Tickets, 8, 0, true, 2},
-		"as have joins":                        {Joins, 8, 0, true, 2},
+		"whatever places others hold":          {Tickets, 8, 9, false, 6},
+		"but not while reports lag":            {Tickets, 8, 0, true, 3},
+		"five cores still give them two":       {Tickets, 5, 6, true, 2},
+		"joins borrow what others leave":       {Joins, 8, 5, false, 3},
+		"are sure of their share":              {Joins, 8, 9, false, 2},
+		"and have no more while reports lag":   {Joins, 8, 0, true, 2},
 		"reports lose nothing to a storm":      {Reports, 8, 20, false, 5},
 		"nor do seals":                         {Seals, 8, 20, true, 3},
 		"on one core every kind has one place": {Pages, 1, 4, true, 1},
@@ -46,7 +48,7 @@ func TestNothingIsLentUntilEveryAlarmHasEnded(t *testing.T) {
 	Tickets.Use(100)
 	want("with none, whatever they use themselves", Tickets.most(cores))
 	Seals.Use(100)
-	want("beside other work", Tickets.sure(cores))
+	want("beside other work", Tickets.most(cores))
 	Tickets.Use(-100)
 	Seals.Use(-100)
 }
