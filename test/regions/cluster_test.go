@@ -111,7 +111,7 @@ func found(t *testing.T, roundTrips map[string]time.Duration) *cluster {
 		c.eventually(names[i]+" is ready", func() bool { return n.Ready() == nil && n.ClockTrusted() })
 		c.processes[names[i]] = n
 		c.apis[names[i]] = httpapi.New(httpapi.Config{
-			Rooms: n.Router, Judges: n.Router, Cluster: n.Route, Ready: n.Ready, Keys: keys, SignIn: auth.NewConsole(keys, false), Page: http.NotFoundHandler(),
+			Rooms: n.Rooms(), Judges: n.Router, Cluster: n.Route, Ready: n.Ready, Keys: keys, SignIn: auth.NewConsole(keys, false), Page: http.NotFoundHandler(),
 			Audit: audit.New(io.Discard), TicketWait: httpapi.DefaultTicketWait, Now: time.Now,
 		})
 		n.TakeTickets(c.apis[names[i]].HearForwarded)
@@ -195,7 +195,7 @@ func (c *cluster) hold(count int) (calls []call) {
 			for p := range m.people {
 				sessions = append(sessions, report.Session{ID: fmt.Sprint("s", p), Participant: m.person(p), Name: fmt.Sprint("Guest ", p), Role: report.Speaker, JoinedAt: m.opened, Tags: c.tags})
 			}
-			addresses[i], err = edge.Router.Register(c.ctx, m.id, sessions)
+			addresses[i], err = edge.Router.Registrar.Register(c.ctx, m.id, sessions)
 			return err
 		})
 	}

@@ -19,7 +19,7 @@ func TestANearCopyAnswersWithAllThatOtherRegionsHaveAcknowledged(t *testing.T) {
 				m := call{id: fmt.Sprint("call", i), opened: time.Now().Add(-time.Minute).UnixMilli()}
 				for person := range 10 {
 					session := report.Session{ID: fmt.Sprint("s", person), Participant: m.person(person), Role: report.Viewer, JoinedAt: m.opened}
-					if _, err := c.processes[nearEdge].Router.Register(c.ctx, m.id, []report.Session{session}); err != nil {
+					if _, err := c.processes[nearEdge].Router.Registrar.Register(c.ctx, m.id, []report.Session{session}); err != nil {
 						t.Error(err)
 					}
 					path := m.ticket(person, 0)

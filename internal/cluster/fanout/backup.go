@@ -7,8 +7,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/sleep"
@@ -23,24 +21,27 @@ const (
 	thawCheck  = 100 * time.Millisecond
 )
 
+// Backups cuts all shards together, and writes them to one file.
+type Backups struct{ router *Router }
+
 // Backup writes a file that holds all that was acknowledged before the call.
-func (r *Router) Backup(ctx context.Context, w io.Writer) error {
-	return r.backUp(ctx, w, func(ctx context.Context, shard uint32) (io.ReadCloser, error) {
-		return r.snapshot(ctx, shard, wholeMethod)
+func (b *Backups) Backup(ctx context.Context, w io.Writer) error {
+	return b.backUp(ctx, w, func(ctx context.Context, shard uint32) (io.ReadCloser, error) {
+		return b.snapshot(ctx, shard, wholeMethod)
 	})
 }
 
 // ThinBackup is Backup without the reports that the archive holds.
-func (r *Router) ThinBackup(ctx context.Context, w io.Writer) error {
-	return r.backUp(ctx, w, func(ctx context.Context, shard uint32) (io.ReadCloser, error) {
-		return r.snapshot(ctx, shard, snapshotMethod)
+func (b *Backups) ThinBackup(ctx context.Context, w io.Writer) error {
+	return b.backUp(ctx, w, func(ctx context.Context, shard uint32) (io.ReadCloser, error) {
+		return b.snapshot(ctx, shard, snapshotMethod)
 	})
 }
 
 // snapshot asks the copies again while they refuse at once, as they do for a moment after a stall or a restart.
-func (r *Router) snapshot(ctx context.Context, shard uint32, method string) (io.ReadCloser, error) {
+func (b *Backups) snapshot(ctx context.Context, shard uint32, method string) (io.ReadCloser, error) {
 	for began := time.Now(); ; {
-		stream, err := r.stream(ctx, shard, 0, stepWithin, method, laneRef{Shard: shard})
+		stream, err := b.router.stream(ctx, shard, 0, stepWithin, method, laneRef{Shard: shard})
 		if !outOfOrder(err) || time.Since(began) > stepWithin || ctx.Err() != nil {
 			return stream, err
 		}
@@ -48,12 +49,12 @@ func (r *Router) snapshot(ctx context.Context, shard uint32, method string) (io.
 }
 
 // trustedNow waits out a doubt about the clock, which any stall of the process raises.
-func (r *Router) trustedNow(ctx context.Context) (time.Time, error) {
+func (b *Backups) trustedNow(ctx context.Context) (time.Time, error) {
 	ctx, cancel := context.WithTimeout(ctx, stepWithin)
 	defer cancel()
 	for {
 		// The clock is read before it is judged, so that a jump in between is noticed.
-		if now := r.now(); r.cluster.ClockTrusted() {
+		if now := b.router.now(); b.router.cluster.ClockTrusted() {
 			return now, nil
 		}
 		if !sleep.For(ctx, thawCheck) {
@@ -62,8 +63,8 @@ func (r *Router) trustedNow(ctx context.Context) (time.Time, error) {
 	}
 }
 
-func (r *Router) backUp(ctx context.Context, w io.Writer, open func(context.Context, uint32) (io.ReadCloser, error)) error {
-	snapshots := make([]io.Reader, r.cluster.Shards())
+func (b *Backups) backUp(ctx context.Context, w io.Writer, open func(context.Context, uint32) (io.ReadCloser, error)) error {
+	snapshots := make([]io.Reader, b.router.cluster.Shards())
 	defer func() {
 		for _, snapshot := range snapshots {
 			if opened, ok := snapshot.(io.Closer); ok {
@@ -72,11 +73,11 @@ func (r *Router) backUp(ctx context.Context, w io.Writer, open func(context.Cont
 		}
 	}()
 	// An erasure is numbered once it has been made, so every cut from here on has those that are in the list now.
-	erasures, err := r.ErasuresAfter(ctx, math.MaxUint64)
+	erasures, err := b.router.Erasures.ErasuresAfter(ctx, math.MaxUint64)
 	if err != nil {
 		return outOfReach(err, ListShard)
 	}
-	began, err := r.trustedNow(ctx)
+	began, err := b.trustedNow(ctx)
 	if err != nil {
 		return err
 	}
@@ -85,7 +86,7 @@ func (r *Router) backUp(ctx context.Context, w io.Writer, open func(context.Cont
 	// Were a room erased, it could be restored with some of its lanes.
 	// Were a note for the monitor passed from one shard to another, both cuts could lack it.
 	id, shards := rand.Uint64(), len(snapshots)
-	err = r.freeze(ctx, shards, &command.Freeze{Backup: id, Until: began.Add(freezeFor).UnixMilli()})
+	err = b.freeze(ctx, shards, &command.Freeze{Backup: id, Until: began.Add(freezeFor).UnixMilli()})
 	if err == nil {
 		err = forEachShard(shards, func(shard uint32) error {
 			snapshot, err := open(ctx, shard)
@@ -95,19 +96,19 @@ func (r *Router) backUp(ctx context.Context, w io.Writer, open func(context.Cont
 			return err
 		})
 	}
-	if err == nil && mayHaveThawed(began, r.now()) {
+	if err == nil && mayHaveThawed(began, b.router.now()) {
 		err = apierr.New(apierr.Unavailable, "the shards could not be cut together in time; try again")
 	}
-	_ = r.freeze(context.WithoutCancel(ctx), shards, &command.Freeze{Backup: id}) // or else it lapses
+	_ = b.freeze(context.WithoutCancel(ctx), shards, &command.Freeze{Backup: id}) // or else it lapses
 	if err != nil {
 		return err
 	}
-	m, _ := r.cluster.Map()
+	m, _ := b.router.cluster.Map()
 	manifest := backup.Manifest{
 		Taken: began, FoundingShards: m.FoundingShards(), Cluster: m.Cluster, Origin: m.Origin(), TokenOrigin: m.Lineage.TokenOrigin, Members: m.Addresses(),
 		Founded: m.Lineage.Founded, RestoredFrom: backup.Source(m.Lineage.RestoredFrom), Erasures: erasures.Last,
 	}
-	if r.NeedsEdges != nil && r.NeedsEdges() {
+	if b.router.NeedsEdges != nil && b.router.NeedsEdges() {
 		manifest.Edges = 1
 	}
 	return backup.Write(w, manifest, snapshots)
@@ -118,32 +119,14 @@ func mayHaveThawed(began, now time.Time) bool {
 	return max(now.Sub(began), now.Round(0).Sub(began)) > freezeFor-time.Second
 }
 
-func (r *Router) freeze(ctx context.Context, shards int, c *command.Freeze) error {
+func (b *Backups) freeze(ctx context.Context, shards int, c *command.Freeze) error {
 	ctx, cancel := context.WithTimeout(ctx, stepWithin)
 	defer cancel()
 	return forEachShard(shards, func(shard uint32) error {
-		result, err := r.propose(ctx, shard, command.KindFreeze, c)
+		result, err := b.router.propose(ctx, shard, command.KindFreeze, c)
 		if result.RoomShards > shards {
 			return errShardsAdded
 		}
 		return err
 	})
-}
-
-// proposeThawed is propose for a command that a shard refuses while a backup is being cut.
-func (r *Router) proposeThawed(ctx context.Context, shard uint32, kind command.Kind, body any) (command.Result, error) {
-	for {
-		result, err := r.propose(ctx, shard, kind, body)
-		if frozen := result.Refusal != nil && result.Refusal.Code == apierr.Overloaded; !frozen || !sleep.For(ctx, thawCheck) {
-			return result, err
-		}
-	}
-}
-
-func forEachShard(shards int, do func(shard uint32) error) error {
-	var group errgroup.Group
-	for shard := range uint32(shards) {
-		group.Go(func() error { return do(shard) })
-	}
-	return group.Wait()
 }

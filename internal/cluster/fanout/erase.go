@@ -31,15 +31,19 @@ var (
 	errNoTick    = apierr.New(apierr.Unavailable, "the room's shard has no time yet by which to date the erasure; try again")
 )
 
+// Erasures takes rooms and names out of every shard that has them, and keeps the list of what it took.
+// Each step is safe to repeat, and all that it must remember is in the shards.
+type Erasures struct{ router *Router }
+
 // EraseRoom removes a room's sessions, reports and notes. If it fails, the room may stay hidden, and a repeat finishes the job.
-func (r *Router) EraseRoom(ctx context.Context, room string) error {
-	return r.eraseAndSweep(ctx, room, "", 0, nil)
+func (x *Erasures) EraseRoom(ctx context.Context, room string) error {
+	return x.eraseAndSweep(ctx, room, "", 0, nil)
 }
 
 // EraseRoomSince is EraseRoom for a caller that has been trying since a time. It spares a room that has begun under the id meanwhile.
 // If an earlier try has erased the room, it returns when.
-func (r *Router) EraseRoomSince(ctx context.Context, room string, since int64) (erasedAt int64, err error) {
-	err = r.eraseAndSweep(ctx, room, "", 0, func(standing *eraser.Standing) (bool, error) {
+func (x *Erasures) EraseRoomSince(ctx context.Context, room string, since int64) (erasedAt int64, err error) {
+	err = x.eraseAndSweep(ctx, room, "", 0, func(standing *eraser.Standing) (bool, error) {
 		switch {
 		case standing.Erasing:
 		case standing.ErasedAt >= since:
@@ -54,41 +58,41 @@ func (r *Router) EraseRoomSince(ctx context.Context, room string, since int64) (
 }
 
 // EraseName removes a participant's name from a room, and the room's notes that may quote it.
-func (r *Router) EraseName(ctx context.Context, room, participant string) error {
-	return r.eraseAndSweep(ctx, room, participant, 0, nil)
+func (x *Erasures) EraseName(ctx context.Context, room, participant string) error {
+	return x.eraseAndSweep(ctx, room, participant, 0, nil)
 }
 
 // EraseAgain repeats an erasure that was made at a time: of a participant's name, or else of the room.
 // It spares a room that was made since. That of a name spares the sessions that have been registered and have joined since.
-func (r *Router) EraseAgain(ctx context.Context, room, participant string, at int64) error {
-	return r.eraseAndSweep(ctx, room, participant, at, nil)
+func (x *Erasures) EraseAgain(ctx context.Context, room, participant string, at int64) error {
+	return x.eraseAndSweep(ctx, room, participant, at, nil)
 }
 
 // EraseBarredName is EraseName or, with a time, EraseAgain, for one of the many rooms of a name that BarName has swept the shards for.
-func (r *Router) EraseBarredName(ctx context.Context, room, participant string, repeats int64) error {
-	return r.erase(ctx, room, participant, repeats, nil)
+func (x *Erasures) EraseBarredName(ctx context.Context, room, participant string, repeats int64) error {
+	return x.erase(ctx, room, participant, repeats, nil)
 }
 
 // HasErasedName reports whether the last erasure of a participant's name in a room has run to its end. It is false if there was none.
-func (r *Router) HasErasedName(ctx context.Context, room, participant string) (bool, error) {
-	standing, err := r.newErasure(room, participant, 0).look(ctx)
+func (x *Erasures) HasErasedName(ctx context.Context, room, participant string) (bool, error) {
+	standing, err := x.newErasure(room, participant, 0).look(ctx)
 	return standing.NameErased, err
 }
 
 // sparing reports whether an erasure must leave a room as it stands, and what its outcome is then.
 type sparing func(*eraser.Standing) (bool, error)
 
-func (r *Router) eraseAndSweep(ctx context.Context, room, participant string, repeats int64, spares sparing) error {
-	err := r.erase(ctx, room, participant, repeats, spares)
+func (x *Erasures) eraseAndSweep(ctx context.Context, room, participant string, repeats int64, spares sparing) error {
+	err := x.erase(ctx, room, participant, repeats, spares)
 	unknown := apierr.Is(err, apierr.UnknownRoom) || apierr.Is(err, apierr.UnknownParticipant)
 	if err != nil && !unknown && !apierr.Is(err, apierr.Conflict) {
 		return err
 	}
 	noteProgress(ctx)
-	found, failed := r.sweep(ctx, room, participant, repeats)
+	found, failed := x.sweep(ctx, room, participant, repeats)
 	noteProgress(ctx)
 	if failed == nil && participant == "" {
-		failed = r.announceErasure(ctx)
+		failed = x.announceErasure(ctx)
 	}
 	if failed != nil || found && unknown {
 		return failed
@@ -98,43 +102,43 @@ func (r *Router) eraseAndSweep(ctx context.Context, room, participant string, re
 
 // BarName keeps a participant's name out of what any room is yet to be told of their sessions up to a time, which is now if it is 0.
 // It also removes the notes that had it by then, and reports whether any has had it.
-func (r *Router) BarName(ctx context.Context, participant string, at int64) (bool, error) {
+func (x *Erasures) BarName(ctx context.Context, participant string, at int64) (bool, error) {
 	repeats := at
 	if at == 0 {
-		at = r.awaitClock(ctx)
+		at = x.router.awaitClock(ctx)
 		if at == 0 {
 			return false, apierr.New(apierr.Unavailable, "this node's clock is not confirmed by the others; ask another node")
 		}
 	}
 	hashes := eraser.Hashes{Participant: eraser.HashOf(participant)}
-	barred, err := r.bar(ctx, hashes, at)
+	barred, err := x.bar(ctx, hashes, at)
 	if err == nil && repeats == 0 && barred.ErasedAt >= at {
 		// A clock that is ahead of this one has dated a tick or an earlier erasure, and this one must be later.
 		at = barred.ErasedAt + 1
-		_, err = r.bar(ctx, hashes, at)
+		_, err = x.bar(ctx, hashes, at)
 	}
 	noteErasureTime(ctx, at)
 	if err == nil {
-		err = r.eraseInFurtherLanes(ctx, participant, at)
+		err = x.eraseInFurtherLanes(ctx, participant, at)
 	}
 	if err != nil {
 		return false, err
 	}
-	swept, err := r.sweep(ctx, "", participant, repeats)
+	swept, err := x.sweep(ctx, "", participant, repeats)
 	return barred.Quoted || swept, err
 }
 
 // bar leaves a tombstone on every shard, and returns the greatest of their results.
-func (r *Router) bar(ctx context.Context, hashes eraser.Hashes, at int64) (all command.Result, _ error) {
+func (x *Erasures) bar(ctx context.Context, hashes eraser.Hashes, at int64) (all command.Result, _ error) {
 	var mu sync.Mutex
 	if !caller.Waits(ctx) {
 		return all, errAbandoned
 	}
 	c := hashes.ForEveryShard(at)
 	for {
-		shards := r.cluster.Shards()
+		shards := x.router.cluster.Shards()
 		err := forEachShard(shards, func(shard uint32) error {
-			result, err := r.propose(ctx, shard, command.KindErasePerson, c)
+			result, err := x.router.propose(ctx, shard, command.KindErasePerson, c)
 			mu.Lock()
 			defer mu.Unlock()
 			all.Quoted, all.ErasedAt, all.Shards = all.Quoted || result.Quoted, max(all.ErasedAt, result.ErasedAt), max(all.Shards, result.Shards)
@@ -168,7 +172,7 @@ func (e *erasure) concernsAny(ctx context.Context) (bool, error) {
 	if e.buried && c.Repeats == 0 || e.quotedFrom != 0 && (c.Repeats == 0 || e.quotedFrom <= c.Repeats) {
 		return true, nil
 	}
-	found, err := e.openToErase(e.room).Ask(ctx, &scan.Question{People: []string{c.Participant}})
+	found, err := e.router.openToErase(e.room).Ask(ctx, &scan.Question{People: []string{c.Participant}})
 	return err == nil && slices.ContainsFunc(found.People, func(m scan.Member) bool {
 		// A repeat has just taken the name of a session that was registered ahead.
 		return c.Repeats == 0 || m.From <= c.Repeats || m.Name == ""
@@ -177,7 +181,7 @@ func (e *erasure) concernsAny(ctx context.Context) (bool, error) {
 
 // erasure is one attempt at erasing a room or names in it.
 type erasure struct {
-	*Router
+	*Erasures
 	room string
 	home uint32
 	// first is the command for the home lane.
@@ -187,14 +191,14 @@ type erasure struct {
 	buried     bool
 }
 
-func (r *Router) newErasure(room, participant string, repeats int64) *erasure {
-	return &erasure{Router: r, room: room, first: command.Erase{Lane: command.LaneName{Room: room}, Participant: participant, Repeats: repeats}}
+func (x *Erasures) newErasure(room, participant string, repeats int64) *erasure {
+	return &erasure{Erasures: x, room: room, first: command.Erase{Lane: command.LaneName{Room: room}, Participant: participant, Repeats: repeats}}
 }
 
 // erase starts again for as long as the room changes under it, but never erases another room of the same id.
-func (r *Router) erase(ctx context.Context, room, participant string, repeats int64, spares sparing) error {
+func (x *Erasures) erase(ctx context.Context, room, participant string, repeats int64, spares sparing) error {
 	for meant := uint64(0); ; {
-		e := r.newErasure(room, participant, repeats)
+		e := x.newErasure(room, participant, repeats)
 		standing, err := e.look(ctx)
 		if err != nil {
 			return err
@@ -208,7 +212,7 @@ func (r *Router) erase(ctx context.Context, room, participant string, repeats in
 			}
 			continue
 		}
-		noteErasureTime(ctx, r.timeIfNothingFound(&standing))
+		noteErasureTime(ctx, x.timeIfNothingFound(&standing))
 		if spares != nil {
 			if spared, outcome := spares(&standing); spared {
 				return outcome
@@ -231,20 +235,20 @@ func (r *Router) erase(ctx context.Context, room, participant string, repeats in
 
 // timeIfNothingFound dates an erasure that may leave no tombstone. A room is dated by its home's last tick, so
 // only by that time does a repeat know a room that is made next from the one that was meant.
-func (r *Router) timeIfNothingFound(standing *eraser.Standing) int64 {
+func (x *Erasures) timeIfNothingFound(standing *eraser.Standing) int64 {
 	if standing.Now == 0 || standing.Room.Lanes > 0 {
-		return r.cluster.TrustedNow()
+		return x.router.cluster.TrustedNow()
 	}
 	return max(standing.Now, standing.ErasedAt)
 }
 
 // look finds the room's home, and what the erasure is meant for.
 func (e *erasure) look(ctx context.Context) (standing eraser.Standing, err error) {
-	e.home, err = e.locate(ctx, e.room)
+	e.home, err = e.router.locate(ctx, e.room)
 	if err != nil {
 		return standing, err
 	}
-	standing, err = readShard[eraser.Standing](ctx, e.Router, e.home, standingMethod, eraser.StandingQuestion{Room: e.room, Participant: e.first.Participant})
+	standing, err = readShard[eraser.Standing](ctx, e.router, e.home, standingMethod, eraser.StandingQuestion{Room: e.room, Participant: e.first.Participant})
 	noteProgress(ctx)
 	e.quotedFrom, e.buried = standing.QuotedFrom, len(standing.Buried) > 0
 	life := attemptLife
@@ -252,7 +256,7 @@ func (e *erasure) look(ctx context.Context) (standing eraser.Standing, err error
 		life = min(life, time.Until(deadline))
 	}
 	e.first.Basis = new(standing.Room.Basis())
-	e.first.Basis.Until = max(standing.Now, e.cluster.TrustedNow()) + max(1, life.Milliseconds())
+	e.first.Basis.Until = max(standing.Now, e.router.cluster.TrustedNow()) + max(1, life.Milliseconds())
 	return standing, err
 }
 
@@ -262,7 +266,7 @@ func (e *erasure) eraseRoom(ctx context.Context) error {
 	if err != nil || found.Room.Lanes == 0 {
 		return err
 	}
-	return e.end(ctx, command.Erase{Now: e.cluster.TrustedNow()})
+	return e.end(ctx, command.Erase{Now: e.router.cluster.TrustedNow()})
 }
 
 // eraseName fails unless the room is known to have had the participant, as their id may be a mistyped name.
@@ -306,8 +310,8 @@ func (e *erasure) expectName(ctx context.Context) (known bool, _ error) {
 func (e *erasure) eraseLanes(ctx context.Context) (command.Result, error) {
 	noteProgress(ctx)
 	defer noteProgress(ctx)
-	e.first.Now = e.cluster.TrustedNow()
-	found, err := e.proposeThawed(ctx, e.home, command.KindErase, &e.first)
+	e.first.Now = e.router.cluster.TrustedNow()
+	found, err := e.router.proposeThawed(ctx, e.home, command.KindErase, &e.first)
 	if err := done(found, err); err != nil {
 		return found, err
 	}
@@ -330,7 +334,7 @@ func (e *erasure) eraseLanes(ctx context.Context) (command.Result, error) {
 func (e *erasure) end(ctx context.Context, last command.Erase) error {
 	last.Lane, last.Participant, last.Repeats = e.first.Lane, e.first.Participant, e.first.Repeats
 	last.Basis = e.first.Basis.AnyNames()
-	return done(e.proposeThawed(ctx, e.home, command.KindErase, &last))
+	return done(e.router.proposeThawed(ctx, e.home, command.KindErase, &last))
 }
 
 func (replicas Replicas) standing(ctx context.Context, request *shardRequest[eraser.StandingQuestion]) (eraser.Standing, error) {

@@ -18,7 +18,7 @@ const (
 
 // eraseFurther gives a command to each further lane that the erasure must reach, and reports whether any has had the participant.
 func (e *erasure) eraseFurther(ctx context.Context, begun *command.Result, further command.Erase) (bool, error) {
-	q := shard.ErasureQuestion{ID: e.room, Participant: further.Participant, Room: *e.placed(e.room, begun.Room), Joining: begun.Joining}
+	q := shard.ErasureQuestion{ID: e.room, Participant: further.Participant, Room: *e.router.placed(e.room, begun.Room), Joining: begun.Joining}
 	var quoted atomic.Bool
 	eraseIn := func(ctx context.Context, number int) error {
 		c := further
@@ -30,7 +30,7 @@ func (e *erasure) eraseFurther(ctx context.Context, begun *command.Result, furth
 	shards, ctx := errgroup.WithContext(ctx)
 	for _, id := range q.Room.Shards(1) {
 		shards.Go(func() error {
-			numbers, err := readShard[[]int](ctx, e.Router, id, lanesToEraseMethod, q)
+			numbers, err := readShard[[]int](ctx, e.router, id, lanesToEraseMethod, q)
 			if err != nil {
 				return err
 			}
@@ -49,7 +49,7 @@ func (e *erasure) eraseFurther(ctx context.Context, begun *command.Result, furth
 // eraseInLane removes a lane only once the home has the tombstones of its sessions, so that an erasure which breaks off forgets none.
 func (e *erasure) eraseInLane(ctx context.Context, shard uint32, c command.Erase) (quoted bool, _ error) {
 	c.Begin = !c.OfName()
-	result, err := e.proposeThawed(ctx, shard, command.KindErase, &c)
+	result, err := e.router.proposeThawed(ctx, shard, command.KindErase, &c)
 	if err := done(result, err); err != nil {
 		return false, err
 	}
@@ -60,15 +60,15 @@ func (e *erasure) eraseInLane(ctx context.Context, shard uint32, c command.Erase
 		return result.Quoted, err
 	}
 	c.Begin = false
-	return false, done(e.proposeThawed(ctx, shard, command.KindErase, &c))
+	return false, done(e.router.proposeThawed(ctx, shard, command.KindErase, &c))
 }
 
 // bury tells a room's home of the sessions that an erasure has met in a further lane.
-func (r *Router) bury(ctx context.Context, home uint32, room string, sessions []command.ErasedSession) error {
+func (x *Erasures) bury(ctx context.Context, home uint32, room string, sessions []command.ErasedSession) error {
 	if len(sessions) == 0 {
 		return nil
 	}
-	return done(r.propose(ctx, home, command.KindErase, &command.Erase{Lane: command.LaneName{Room: room}, Sessions: sessions, Now: r.cluster.TrustedNow()}))
+	return done(x.router.propose(ctx, home, command.KindErase, &command.Erase{Lane: command.LaneName{Room: room}, Sessions: sessions, Now: x.router.cluster.TrustedNow()}))
 }
 
 func (replicas Replicas) lanesToErase(ctx context.Context, request *shardRequest[shard.ErasureQuestion]) ([]int, error) {

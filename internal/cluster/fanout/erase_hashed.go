@@ -17,10 +17,10 @@ const (
 
 // Identify finds the ids of an erasure of which only their hashes were kept. It leaves out one that no shard has,
 // and a room that was made after the erasure's time, which left no tombstone.
-func (r *Router) Identify(ctx context.Context, hashes eraser.Hashes, at int64) (all eraser.Identified, err error) {
+func (x *Erasures) Identify(ctx context.Context, hashes eraser.Hashes, at int64) (all eraser.Identified, err error) {
 	var mu sync.Mutex
-	err = forEachShard(r.cluster.Shards(), func(id uint32) error {
-		found, err := readShard[eraser.Identified](ctx, r, id, identifyMethod, hashes)
+	err = forEachShard(x.router.cluster.Shards(), func(id uint32) error {
+		found, err := readShard[eraser.Identified](ctx, x.router, id, identifyMethod, hashes)
 		mu.Lock()
 		defer mu.Unlock()
 		all.Room, all.Participant = cmp.Or(all.Room, found.Room), cmp.Or(all.Participant, found.Participant)
@@ -30,11 +30,11 @@ func (r *Router) Identify(ctx context.Context, hashes eraser.Hashes, at int64) (
 	if err != nil || all.Room == "" {
 		return all, err
 	}
-	home, err := r.locate(ctx, all.Room)
+	home, err := x.router.locate(ctx, all.Room)
 	if err != nil {
 		return all, err
 	}
-	standing, err := readShard[eraser.Standing](ctx, r, home, standingMethod, eraser.StandingQuestion{Room: all.Room})
+	standing, err := readShard[eraser.Standing](ctx, x.router, home, standingMethod, eraser.StandingQuestion{Room: all.Room})
 	if standing.Created >= at {
 		all.Room, all.MadeSince = "", true
 	}
@@ -43,28 +43,28 @@ func (r *Router) Identify(ctx context.Context, hashes eraser.Hashes, at int64) (
 
 // BarHashed leaves the tombstone of an erasure whose ids are not to be had. No home can be found by a hash, so every shard gets it.
 // For a name in every room, it also removes the notes that had it by then.
-func (r *Router) BarHashed(ctx context.Context, hashes eraser.Hashes, at int64) error {
-	_, err := r.bar(ctx, hashes, at)
+func (x *Erasures) BarHashed(ctx context.Context, hashes eraser.Hashes, at int64) error {
+	_, err := x.bar(ctx, hashes, at)
 	return err
 }
 
 // ErasedSessions returns the sessions in a room that an erasure has met: those of a participant, or else all.
-func (r *Router) ErasedSessions(ctx context.Context, room, participant string) ([]command.ErasedSession, error) {
-	home, err := r.locate(ctx, room)
+func (x *Erasures) ErasedSessions(ctx context.Context, room, participant string) ([]command.ErasedSession, error) {
+	home, err := x.router.locate(ctx, room)
 	if err != nil {
 		return nil, err
 	}
 	noteProgress(ctx)
-	return readShard[[]command.ErasedSession](ctx, r, home, erasedSessionsMethod, eraser.StandingQuestion{Room: room, Participant: participant})
+	return readShard[[]command.ErasedSession](ctx, x.router, home, erasedSessionsMethod, eraser.StandingQuestion{Room: room, Participant: participant})
 }
 
 // FingerprintsIn is ErasedSessions for those that existed by a time, in a room that only a hash names. No home can be found by that, so every shard is asked.
-func (r *Router) FingerprintsIn(ctx context.Context, room eraser.Hash, by int64) ([]command.ErasedSession, error) {
+func (x *Erasures) FingerprintsIn(ctx context.Context, room eraser.Hash, by int64) ([]command.ErasedSession, error) {
 	var mu sync.Mutex
 	var all []command.ErasedSession
 	q := eraser.StandingQuestion{Hashed: &eraser.HashedRoom{Room: room, By: by}}
-	err := forEachShard(r.cluster.Shards(), func(id uint32) error {
-		found, err := readShard[[]command.ErasedSession](ctx, r, id, erasedSessionsMethod, q)
+	err := forEachShard(x.router.cluster.Shards(), func(id uint32) error {
+		found, err := readShard[[]command.ErasedSession](ctx, x.router, id, erasedSessionsMethod, q)
 		mu.Lock()
 		defer mu.Unlock()
 		all = append(all, found...)
@@ -82,16 +82,16 @@ func (replicas Replicas) erasedSessions(ctx context.Context, request *shardReque
 }
 
 // BuryAgain gives every shard of a restored cluster what ErasedSessions had returned after an erasure.
-func (r *Router) BuryAgain(ctx context.Context, sessions []command.ErasedSession, at int64) error {
-	return forEachShard(r.cluster.Shards(), func(shard uint32) error { return r.buryHomeless(ctx, shard, sessions, at) })
+func (x *Erasures) BuryAgain(ctx context.Context, sessions []command.ErasedSession, at int64) error {
+	return forEachShard(x.router.cluster.Shards(), func(shard uint32) error { return x.buryHomeless(ctx, shard, sessions, at) })
 }
 
 // buriedAtOnce, in bytes, keeps a command under 1 MB.
 const buriedAtOnce = 440_000
 
-func (r *Router) buryHomeless(ctx context.Context, shard uint32, sessions []command.ErasedSession, at int64) error {
+func (x *Erasures) buryHomeless(ctx context.Context, shard uint32, sessions []command.ErasedSession, at int64) error {
 	for some := range tombstone.InParts(sessions, buriedAtOnce) {
-		if err := done(r.propose(ctx, shard, command.KindErasePerson, &command.ErasePerson{Sessions: some, At: at})); err != nil {
+		if err := done(x.router.propose(ctx, shard, command.KindErasePerson, &command.ErasePerson{Sessions: some, At: at})); err != nil {
 			return err
 		}
 	}
@@ -100,13 +100,13 @@ func (r *Router) buryHomeless(ctx context.Context, shard uint32, sessions []comm
 
 // EraseQuotesAgain removes such notes in one room.
 // The erasure of any name takes all of a room's notes, so the hash serves as the id.
-func (r *Router) EraseQuotesAgain(ctx context.Context, room string, participant eraser.Hash, at int64) error {
-	home, err := r.locate(ctx, room)
+func (x *Erasures) EraseQuotesAgain(ctx context.Context, room string, participant eraser.Hash, at int64) error {
+	home, err := x.router.locate(ctx, room)
 	if err != nil {
 		return err
 	}
-	c := &command.Erase{Lane: command.LaneName{Room: room}, Participant: participant.String(), Repeats: at, Now: r.cluster.TrustedNow()}
-	return done(r.proposeThawed(ctx, home, command.KindErase, c))
+	c := &command.Erase{Lane: command.LaneName{Room: room}, Participant: participant.String(), Repeats: at, Now: x.router.cluster.TrustedNow()}
+	return done(x.router.proposeThawed(ctx, home, command.KindErase, c))
 }
 
 func (replicas Replicas) identify(ctx context.Context, request *shardRequest[eraser.Hashes]) (eraser.Identified, error) {

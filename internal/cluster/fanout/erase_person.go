@@ -16,19 +16,19 @@ const (
 )
 
 // InheritErasures tells a shard that was added of the erasures from before it ran that every shard must know.
-func (r *Router) InheritErasures(ctx context.Context, added uint32) error {
-	people, err := readShard[map[string]int64](ctx, r, 0, erasedPeopleMethod, added)
+func (x *Erasures) InheritErasures(ctx context.Context, added uint32) error {
+	people, err := readShard[map[string]int64](ctx, x.router, 0, erasedPeopleMethod, added)
 	if err != nil {
 		return err
 	}
-	sessions, err := readShard[[]command.ErasedSession](ctx, r, 0, erasedSessionsMethod, eraser.StandingQuestion{})
+	sessions, err := readShard[[]command.ErasedSession](ctx, x.router, 0, erasedSessionsMethod, eraser.StandingQuestion{})
 	if err != nil {
 		return err
 	}
-	if err := r.buryHomeless(ctx, added, sessions, r.cluster.TrustedNow()); err != nil {
+	if err := x.buryHomeless(ctx, added, sessions, x.router.cluster.TrustedNow()); err != nil {
 		return err
 	}
-	return done(r.propose(ctx, added, command.KindErasePerson, &command.ErasePerson{Inherited: people, Complete: true}))
+	return done(x.router.propose(ctx, added, command.KindErasePerson, &command.ErasePerson{Inherited: people, Complete: true}))
 }
 
 func (replicas Replicas) erasedPeople(ctx context.Context, request *shardRequest[uint32]) (map[string]int64, error) {
@@ -39,10 +39,15 @@ func (replicas Replicas) erasedPeople(ctx context.Context, request *shardRequest
 	return replica.ErasedPeople(request.Question)
 }
 
+// Stays finds the rooms in which a name is to be erased.
+func (x *Erasures) Stays(ctx context.Context, q *scan.StaysQuestion) (scan.Stays, error) {
+	return x.router.Stays(ctx, q)
+}
+
 // eraseInFurtherLanes goes straight to those that have a person's name. Release 2.0.0 could leave one that no room lists.
-func (r *Router) eraseInFurtherLanes(ctx context.Context, participant string, joinedBy int64) error {
+func (x *Erasures) eraseInFurtherLanes(ctx context.Context, participant string, joinedBy int64) error {
 	for q := (scan.StaysQuestion{Participant: participant, Span: clock.Always, Expired: true, Limit: staysAtOnce}); ; {
-		stays, err := r.Stays(ctx, new(q)) // a copy, as a call that was hedged may still read it
+		stays, err := x.Stays(ctx, new(q)) // a copy, as a call that was hedged may still read it
 		if err != nil {
 			return err
 		}
@@ -51,7 +56,7 @@ func (r *Router) eraseInFurtherLanes(ctx context.Context, participant string, jo
 			if stay.Further == nil || stay.Member.Name == "" || stay.Member.From > joinedBy {
 				continue
 			}
-			if err := r.eraseInLaneOf(ctx, &stay, participant, joinedBy); err != nil {
+			if err := x.eraseInLaneOf(ctx, &stay, participant, joinedBy); err != nil {
 				return err
 			}
 		}
@@ -62,12 +67,12 @@ func (r *Router) eraseInFurtherLanes(ctx context.Context, participant string, jo
 }
 
 // eraseInLaneOf leaves a lane that its room lists to that room's erasure, which must find the name there to know that it has work to do.
-func (r *Router) eraseInLaneOf(ctx context.Context, stay *scan.Stay, participant string, joinedBy int64) error {
+func (x *Erasures) eraseInLaneOf(ctx context.Context, stay *scan.Stay, participant string, joinedBy int64) error {
 	lane := command.LaneName{Room: stay.Room, Home: stay.Further.Home, Number: stay.Further.Number}
-	standing, err := r.newErasure(stay.Room, "", 0).look(ctx)
+	standing, err := x.newErasure(stay.Room, "", 0).look(ctx)
 	if err != nil || standing.Room.Home == lane.Home && standing.Room.Has(lane.Number) {
 		return err
 	}
-	_, err = r.proposeThawed(ctx, stay.Further.Shard, command.KindErase, &command.Erase{Lane: lane, Participant: participant, Repeats: joinedBy})
+	_, err = x.router.proposeThawed(ctx, stay.Further.Shard, command.KindErase, &command.Erase{Lane: lane, Participant: participant, Repeats: joinedBy})
 	return err
 }

@@ -15,17 +15,17 @@ import (
 // may have served without repeating the erasure. If a later meeting has joined the erased one there, the two cannot be
 // parted. The later one must not be lost, so the earlier one then loses only its names.
 // The erased sessions, where they are known, keep one that was registered ahead from passing for a later meeting.
-func (r *Router) EraseUndoneRoom(ctx context.Context, room string, at int64, erased []command.ErasedSession) error {
-	standing, err := r.newErasure(room, "", at).look(ctx)
+func (x *Erasures) EraseUndoneRoom(ctx context.Context, room string, at int64, erased []command.ErasedSession) error {
+	standing, err := x.newErasure(room, "", at).look(ctx)
 	if err != nil {
 		return err
 	}
 	// Earlier releases noted neither an erasure's sessions nor a room's latest registration.
 	unusedSince := len(erased) > 0 && standing.Registered < at
 	if unusedSince || standing.Room.Lanes == 0 || standing.Erasing || max(standing.ErasedAt, standing.Created) >= at {
-		return r.EraseAgain(ctx, room, "", at)
+		return x.EraseAgain(ctx, room, "", at)
 	}
-	found, err := r.openToErase(room).Ask(ctx, &scan.Question{Everyone: true})
+	found, err := x.router.openToErase(room).Ask(ctx, &scan.Question{Everyone: true})
 	if err != nil {
 		return err
 	}
@@ -43,11 +43,11 @@ func (r *Router) EraseUndoneRoom(ctx context.Context, room string, at int64, era
 		}
 	}
 	if !wentOn {
-		return r.EraseAgain(ctx, room, "", at)
+		return x.EraseAgain(ctx, room, "", at)
 	}
 	for participant := range earlier {
 		// One who has only the later meeting's sessions counts as unknown.
-		if err := r.EraseAgain(ctx, room, participant, at); err != nil && !apierr.Is(err, apierr.UnknownParticipant) {
+		if err := x.EraseAgain(ctx, room, participant, at); err != nil && !apierr.Is(err, apierr.UnknownParticipant) {
 			return err
 		}
 	}

@@ -14,14 +14,14 @@ const (
 )
 
 // ListErasures numbers some erasures, and returns the number of the last.
-func (r *Router) ListErasures(ctx context.Context, c *command.ListErasures) (uint64, error) {
-	result, err := r.propose(ctx, ListShard, command.KindListErasures, c)
+func (x *Erasures) ListErasures(ctx context.Context, c *command.ListErasures) (uint64, error) {
+	result, err := x.router.propose(ctx, ListShard, command.KindListErasures, c)
 	return result.Listed, err
 }
 
 // ErasuresAfter reads the list as it is once all that was acknowledged before the call is in it.
-func (r *Router) ErasuresAfter(ctx context.Context, number uint64) (erasurelist.Page, error) {
-	return readShard[erasurelist.Page](ctx, r, ListShard, erasuresMethod, number)
+func (x *Erasures) ErasuresAfter(ctx context.Context, number uint64) (erasurelist.Page, error) {
+	return readShard[erasurelist.Page](ctx, x.router, ListShard, erasuresMethod, number)
 }
 
 func (replicas Replicas) erasuresAfter(ctx context.Context, request *shardRequest[uint64]) (erasurelist.Page, error) {

@@ -6,7 +6,6 @@ package fanout
 
 import (
 	"cmp"
-	"context"
 	"sync/atomic"
 	"time"
 
@@ -16,7 +15,6 @@ import (
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/rpc"
 	"example.com/freezeframe/internal/cluster/shard/command"
-	"example.com/freezeframe/internal/lib/cborenc"
 )
 
 // DefaultLaneSize is the number of sessions in a lane.
@@ -25,11 +23,13 @@ const DefaultLaneSize = placement.DefaultLaneSize
 // largeRooms has room for many small ones too, as they gain a lane when shards are added.
 const largeRooms = 32 << 10
 
-// urgentBytes is a registration of some 500 sessions, which is worth an fsync of its own.
-const urgentBytes = 32 << 10
-
-// Router is safe for concurrent use.
+// Router reaches the shards, and reads rooms for tickets. It is safe for concurrent use.
 type Router struct {
+	// These have jobs of their own, and reach the shards through the router.
+	Registrar *Registrar
+	Erasures  *Erasures
+	Backups   *Backups
+
 	// NeedsEdges, if set before the first use, tells a backup whether clients come through edges.
 	NeedsEdges func() bool
 	// SmallPanelFrom, if set before the first use, takes the place of panel.From. It is for tests, whose every router must have the same.
@@ -37,7 +37,6 @@ type Router struct {
 
 	cluster  *dispatch.Client
 	peers    *rpc.Client
-	laneSize int
 	now      func() time.Time
 	releases func() releases
 	// large is what was last heard of rooms with several lanes. Each answer checks it.
@@ -52,7 +51,6 @@ type Router struct {
 	judges        judges
 	health        health
 	usual         usualMemo
-	lobby         lobby
 	moments       *moments
 	noteBatches   *noteBatches
 	batches       *batches
@@ -66,28 +64,14 @@ type Router struct {
 func New(cluster *dispatch.Client, peers *rpc.Client, laneSize int, now func() time.Time) *Router {
 	large, _ := lru.New[string, command.Room](largeRooms)
 	located, _ := lru.New[string, uint32](locatedRooms)
-	r := &Router{cluster: cluster, peers: peers, laneSize: cmp.Or(laneSize, DefaultLaneSize), now: now, large: large, located: located, links: newLinks(), searches: newSearches()}
+	r := &Router{cluster: cluster, peers: peers, now: now, large: large, located: located, links: newLinks(), searches: newSearches()}
 	r.releases = r.connectedReleases
+	r.Registrar = &Registrar{router: r, laneSize: cmp.Or(laneSize, DefaultLaneSize)}
+	r.Erasures, r.Backups = &Erasures{router: r}, &Backups{router: r}
 	r.moments = newMoments(cluster.Replicas, r.pollNode)
 	r.batches = newBatches()
 	r.ownGatherings = newOwnGatherings()
 	r.noteBatches = newNoteBatches(r.commitNotes)
 	r.erasuresHeard, _ = lru.New[namesErased, time.Time](largeRooms)
 	return r
-}
-
-func (r *Router) propose(ctx context.Context, shard uint32, kind command.Kind, body any) (result command.Result, err error) {
-	entry, propose := command.Encode(kind, body), r.cluster.Propose
-	if len(entry) >= urgentBytes || kind == command.KindNote { // a ticket waits for its note
-		propose = r.cluster.ProposeNow
-	}
-	encoded, err := propose(ctx, shard, entry)
-	r.catchUp(ctx, time.Now()) // a caller reads what it has written
-	if err != nil {
-		return result, err
-	}
-	if err := cborenc.Unmarshal(encoded, &result); err != nil || result.Refusal == nil {
-		return result, err
-	}
-	return result, result.Refusal
 }

@@ -13,12 +13,8 @@ import (
 	"example.com/freezeframe/internal/lane/panel"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/caller"
-	"example.com/freezeframe/internal/lib/sleep"
 	"example.com/freezeframe/report"
 )
-
-// clockWait outlasts the doubt that follows a start, or a jump of a clock that is right.
-const clockWait, clockCheck = 1500 * time.Millisecond, 20 * time.Millisecond
 
 // clockDoubt, in ms, is more than two trusted clocks can differ by. Each agrees with a third to within the tolerance and the error of measuring.
 const clockDoubt = int64(2 * (skew.Tolerance + skew.MaxRoundTrip) / time.Millisecond)
@@ -28,59 +24,67 @@ var errCallerGone = apierr.New(apierr.Unavailable, "the room's shards did not ta
 var errRemarkTooEarly = apierr.New(apierr.Unavailable,
 	`left_reason and "measured": false cannot be kept until the upgrade to 5.0.0 is complete; send this again then, or now without them`)
 
+// Registrar gives sessions their lanes: first at the room's home, and then in each lane.
+type Registrar struct {
+	router *Router
+	// laneSize is for new rooms, until the cluster has its own setting.
+	laneSize int
+	lobby    lobby
+}
+
 // keepsRemarks reports whether every node runs a release that does. A shard learns of that a moment later, and says so if it has not.
-func (r *Router) keepsRemarks() bool {
-	m, _ := r.cluster.Map()
+func (g *Registrar) keepsRemarks() bool {
+	m, _ := g.router.cluster.Map()
 	return m != nil && m.ClusterVersion() >= placement.VersionOfRelease5
 }
 
 // newAssign returns the command for a registration whose caller has been seen waiting since the time was read.
 // An erasure that begins once the caller has given up is then dated after its NotBefore, whichever clock dates it.
-func (r *Router) newAssign(room string, sessions []report.Session, now int64) command.Assign {
-	return command.Assign{Room: room, Sessions: sessions, Now: now, NotBefore: max(0, now-clockDoubt), LaneSize: r.laneSize, PanelFrom: r.SmallPanelFrom}
+func (g *Registrar) newAssign(room string, sessions []report.Session, now int64) command.Assign {
+	return command.Assign{Room: room, Sessions: sessions, Now: now, NotBefore: max(0, now-clockDoubt), LaneSize: g.laneSize, PanelFrom: g.router.SmallPanelFrom}
 }
 
 // Register adds valid sessions to a room, and returns where each one's reports go. It is safe to repeat.
-func (r *Router) Register(ctx context.Context, room string, sessions []report.Session) ([]command.Address, error) {
+func (g *Registrar) Register(ctx context.Context, room string, sessions []report.Session) ([]command.Address, error) {
 	if len(sessions) == 0 {
 		return nil, nil
 	}
 	if why := conflictWithin(sessions); why != nil {
 		return nil, why
 	}
-	if slices.ContainsFunc(sessions, func(s report.Session) bool { return s.Tells() }) && !r.keepsRemarks() {
+	if slices.ContainsFunc(sessions, func(s report.Session) bool { return s.Tells() }) && !g.keepsRemarks() {
 		return nil, errRemarkTooEarly
 	}
-	if reloadOf(ctx) == 0 && mayShare(sessions, r.now().UnixMilli()) {
-		return r.registerInTurn(ctx, room, sessions)
+	if reloadOf(ctx) == 0 && mayShare(sessions, g.router.now().UnixMilli()) {
+		return g.registerInTurn(ctx, room, sessions)
 	}
-	return r.registerAlone(ctx, room, sessions)
+	return g.registerAlone(ctx, room, sessions)
 }
 
-func (r *Router) registerAlone(ctx context.Context, room string, sessions []report.Session) ([]command.Address, error) {
-	now, err := r.registrationTime(ctx, sessions)
+func (g *Registrar) registerAlone(ctx context.Context, room string, sessions []report.Session) ([]command.Address, error) {
+	now, err := g.registrationTime(ctx, sessions)
 	if err != nil {
 		return nil, err
 	}
-	addresses, err := r.registerAt(ctx, room, sessions, now)
+	addresses, err := g.registerAt(ctx, room, sessions, now)
 	if now == 0 && apierr.Is(err, apierr.Unavailable) {
 		// A shard that has had no tick yet needs the time from its proposer.
-		now = r.awaitClock(ctx)
+		now = g.router.awaitClock(ctx)
 		if now != 0 {
-			return r.registerAt(ctx, room, sessions, now)
+			return g.registerAt(ctx, room, sessions, now)
 		}
 	}
 	return addresses, err
 }
 
-func (r *Router) registerAt(ctx context.Context, room string, sessions []report.Session, now int64) ([]command.Address, error) {
-	assign := new(r.newAssign(room, sessions, now))
+func (g *Registrar) registerAt(ctx context.Context, room string, sessions []report.Session, now int64) ([]command.Address, error) {
+	assign := new(g.newAssign(room, sessions, now))
 	assign.Reload = reloadOf(ctx)
-	assigned, err := r.assign(ctx, assign)
+	assigned, err := g.assign(ctx, assign)
 	for err == nil && assigned.ErasedAt != 0 {
 		// If the caller still waits, the registration counts as made after the erasure, whatever the clocks say.
 		assign.Now, assign.NotBefore = max(assign.Now, assigned.ErasedAt+1), assigned.ErasedAt
-		assigned, err = r.assign(ctx, assign)
+		assigned, err = g.assign(ctx, assign)
 	}
 	if err != nil {
 		return nil, err
@@ -90,7 +94,7 @@ func (r *Router) registerAt(ctx context.Context, room string, sessions []report.
 	defer cancel()
 	addresses := make([]command.Address, len(sessions))
 	var first sync.Once
-	r.place(ctx, assign, &assigned, func(i int, at command.Address, failed error) {
+	g.place(ctx, assign, &assigned, func(i int, at command.Address, failed error) {
 		addresses[i] = at
 		if failed != nil {
 			first.Do(func() { err = failed })
@@ -101,10 +105,10 @@ func (r *Router) registerAt(ctx context.Context, room string, sessions []report.
 }
 
 // assign has a room's home give sessions their lanes, and make the room if it is new. If the result has ErasedAt, it has done nothing.
-func (r *Router) assign(ctx context.Context, c *command.Assign) (result command.Result, err error) {
-	for home, settled := r.likelyHome(c.Room); ; settled = false {
+func (g *Registrar) assign(ctx context.Context, c *command.Assign) (result command.Result, err error) {
+	for home, settled := g.router.likelyHome(c.Room); ; settled = false {
 		if !settled {
-			home, err = r.locate(ctx, c.Room)
+			home, err = g.router.locate(ctx, c.Room)
 			if err != nil {
 				return result, err
 			}
@@ -112,7 +116,7 @@ func (r *Router) assign(ctx context.Context, c *command.Assign) (result command.
 		if !caller.Waits(ctx) {
 			return result, errCallerGone
 		}
-		result, err = r.proposeThawed(ctx, home, command.KindAssign, c)
+		result, err = g.router.proposeThawed(ctx, home, command.KindAssign, c)
 		if err != nil || !result.Later {
 			return result, err
 		}
@@ -120,9 +124,9 @@ func (r *Router) assign(ctx context.Context, c *command.Assign) (result command.
 }
 
 // place takes assigned sessions to their lanes, all at once, and tells of each by its index as its lane answers.
-func (r *Router) place(ctx context.Context, c *command.Assign, assigned *command.Result, placed func(i int, at command.Address, err error)) {
+func (g *Registrar) place(ctx context.Context, c *command.Assign, assigned *command.Result, placed func(i int, at command.Address, err error)) {
 	if huge(&assigned.Room) {
-		r.large.Add(c.Room, *r.placed(c.Room, assigned.Room)) // so that a storm's first tickets already know it
+		g.router.large.Add(c.Room, *g.router.placed(c.Room, assigned.Room)) // so that a storm's first tickets already know it
 	}
 	sessions := slices.Clone(c.Sessions)
 	for _, i := range assigned.Nameless {
@@ -150,7 +154,7 @@ func (r *Router) place(ctx context.Context, c *command.Assign, assigned *command
 			for j, i := range indexes {
 				share[j] = sessions[i]
 			}
-			result, err := r.register(ctx, c.Room, assigned.Room, number, command.Register{Sessions: share, Now: c.Now, NotBefore: c.NotBefore, Until: assigned.Until})
+			result, err := g.register(ctx, c.Room, assigned.Room, number, command.Register{Sessions: share, Now: c.Now, NotBefore: c.NotBefore, Until: assigned.Until})
 			if err != nil {
 				result.Places = make([]command.Place, len(indexes))
 			}
@@ -182,31 +186,22 @@ func conflictWithin(sessions []report.Session) *apierr.Error {
 
 // registrationTime insists on a trusted clock if a session joins "now". A shard's
 // own time would not do: after an outage it is that of the last tick before it.
-func (r *Router) registrationTime(ctx context.Context, sessions []report.Session) (int64, error) {
+func (g *Registrar) registrationTime(ctx context.Context, sessions []report.Session) (int64, error) {
 	if !slices.ContainsFunc(sessions, func(s report.Session) bool { return s.JoinedAt == 0 }) {
-		return r.cluster.TrustedNow(), nil
+		return g.router.cluster.TrustedNow(), nil
 	}
-	if now := r.awaitClock(ctx); now != 0 {
+	if now := g.router.awaitClock(ctx); now != 0 {
 		return now, nil
 	}
 	return 0, apierr.New(apierr.Unavailable, "this node's clock is not confirmed by the others; give joined_at, or ask another node")
 }
 
-// awaitClock returns the time, or 0 if the clock is not trusted soon.
-func (r *Router) awaitClock(ctx context.Context) int64 {
-	for waited := time.Duration(0); ; waited += clockCheck {
-		if now := r.cluster.TrustedNow(); now != 0 || waited >= clockWait || !sleep.For(ctx, clockCheck) {
-			return now
-		}
-	}
-}
-
-func (r *Router) register(ctx context.Context, room string, info command.Room, number int, c command.Register) (command.Result, error) {
+func (g *Registrar) register(ctx context.Context, room string, info command.Room, number int, c command.Register) (command.Result, error) {
 	c.Lane, c.Floor = info.Lane(room, number), info.Watermark
-	result, err := r.propose(ctx, r.laneShard(room, info, number), command.KindRegister, &c)
+	result, err := g.router.propose(ctx, g.router.laneShard(room, info, number), command.KindRegister, &c)
 	if err == nil {
 		// An erasure came between the home and the lane, so it has not met these sessions.
-		err = r.bury(ctx, r.laneShard(room, info, 0), room, result.Erased)
+		err = g.router.Erasures.bury(ctx, g.router.laneShard(room, info, 0), room, result.Erased)
 	}
 	return result, err
 }

@@ -14,7 +14,7 @@ func TestOnlyASessionWhoseRemarkItsHomeDroppedIsRefused(t *testing.T) {
 	assign := &command.Assign{Sessions: []report.Session{{}, removed, removed}}
 	assigned := &command.Result{RemarksDropped: true, Places: []command.Place{{}, {}, {Number: 1}}}
 	refused := map[int]bool{}
-	new(Router).place(t.Context(), assign, assigned, func(i int, _ command.Address, err error) { refused[i] = errors.Is(err, errRemarkTooEarly) })
+	(&Registrar{router: new(Router)}).place(t.Context(), assign, assigned, func(i int, _ command.Address, err error) { refused[i] = errors.Is(err, errRemarkTooEarly) })
 	if len(refused) != 3 || refused[0] || !refused[1] || !refused[2] {
 		t.Errorf("the refusals are %v", refused)
 	}

@@ -68,14 +68,14 @@ func mayShare(sessions []report.Session, now int64) bool {
 }
 
 // registerInTurn is registerAlone for a request that may share its commands.
-func (r *Router) registerInTurn(ctx context.Context, room string, sessions []report.Session) ([]command.Address, error) {
-	j := r.enterLobby(ctx, room, sessions)
-	defer r.leaveLobby()
+func (g *Registrar) registerInTurn(ctx context.Context, room string, sessions []report.Session) ([]command.Address, error) {
+	j := g.enterLobby(ctx, room, sessions)
+	defer g.leaveLobby()
 	select {
 	case err := <-j.outcome:
 		switch {
 		case errors.Is(err, errAlone):
-			return r.registerAlone(ctx, room, sessions)
+			return g.registerAlone(ctx, room, sessions)
 		case err != nil:
 			return nil, err
 		}
@@ -85,8 +85,8 @@ func (r *Router) registerInTurn(ctx context.Context, room string, sessions []rep
 	}
 }
 
-func (r *Router) enterLobby(ctx context.Context, room string, sessions []report.Session) *joining {
-	j, l := &joining{sessions: slices.Clone(sessions), addresses: make([]command.Address, len(sessions)), outcome: make(chan error, 1)}, &r.lobby
+func (g *Registrar) enterLobby(ctx context.Context, room string, sessions []report.Session) *joining {
+	j, l := &joining{sessions: slices.Clone(sessions), addresses: make([]command.Address, len(sessions)), outcome: make(chan error, 1)}, &g.lobby
 	j.waits = func() bool { return caller.Waits(ctx) }
 	j.unplaced.Store(int32(len(sessions)))
 	l.mu.Lock()
@@ -98,27 +98,27 @@ func (r *Router) enterLobby(ctx context.Context, room string, sessions []report.
 	}
 	if l.waiting == nil {
 		l.waiting = map[string][]*joining{}
-		time.AfterFunc(gatherFor, r.emptyLobby)
+		time.AfterFunc(gatherFor, g.emptyLobby)
 	}
 	l.waiting[room] = append(l.waiting[room], j)
 	return j
 }
 
-func (r *Router) leaveLobby() {
-	r.lobby.mu.Lock()
-	defer r.lobby.mu.Unlock()
-	r.lobby.present--
+func (g *Registrar) leaveLobby() {
+	g.lobby.mu.Lock()
+	defer g.lobby.mu.Unlock()
+	g.lobby.present--
 }
 
-func (r *Router) emptyLobby() {
-	r.lobby.mu.Lock()
-	waiting := r.lobby.waiting
-	r.lobby.waiting = nil
-	r.lobby.mu.Unlock()
+func (g *Registrar) emptyLobby() {
+	g.lobby.mu.Lock()
+	waiting := g.lobby.waiting
+	g.lobby.waiting = nil
+	g.lobby.mu.Unlock()
 	// The time is read before it is known who still waits. An erasure that begins after a caller has given up is then later than the command.
-	now, commands := r.cluster.TrustedNow(), map[uint32]*sharedCommand{}
+	now, commands := g.router.cluster.TrustedNow(), map[uint32]*sharedCommand{}
 	for room, requests := range waiting {
-		home, settled := r.likelyHome(room)
+		home, settled := g.router.likelyHome(room)
 		// Nothing would check that two requests in one Assign agree on a session.
 		ids := map[string]bool{}
 		for _, j := range requests {
@@ -130,16 +130,16 @@ func (r *Router) emptyLobby() {
 				ids[j.sessions[i].ID] = true
 			}
 			c := cmp.Or(commands[home], new(sharedCommand))
-			c.add(r.newAssign(room, nil, now), j)
+			c.add(g.newAssign(room, nil, now), j)
 			commands[home] = c
 			if c.sessions >= mostTogether {
 				delete(commands, home)
-				go r.registerTogether(home, c)
+				go g.registerTogether(home, c)
 			}
 		}
 	}
 	for home, c := range commands {
-		go r.registerTogether(home, c)
+		go g.registerTogether(home, c)
 	}
 }
 
@@ -185,10 +185,10 @@ func (s seat) placed(ctx context.Context, at command.Address, err error) {
 	}
 }
 
-func (r *Router) registerTogether(home uint32, c *sharedCommand) {
+func (g *Registrar) registerTogether(home uint32, c *sharedCommand) {
 	ctx, cancel := context.WithTimeout(context.Background(), sharedWait)
 	defer cancel()
-	all, err := r.propose(ctx, home, command.KindAssigns, c.assigns)
+	all, err := g.router.propose(ctx, home, command.KindAssigns, c.assigns)
 	var rooms sync.WaitGroup
 	for i, seats := range c.seats {
 		// An Assign that has done nothing gives no places.
@@ -199,7 +199,7 @@ func (r *Router) registerTogether(home uint32, c *sharedCommand) {
 			continue
 		}
 		place := func() {
-			r.place(ctx, &c.assigns[i], &all.Each[i], func(k int, at command.Address, err error) { seats[k].placed(ctx, at, err) })
+			g.place(ctx, &c.assigns[i], &all.Each[i], func(k int, at command.Address, err error) { seats[k].placed(ctx, at, err) })
 		}
 		if all.Each[i].Room.Lanes > 1 {
 			rooms.Go(place)

@@ -80,7 +80,7 @@ func (r *Router) OldJudgeFor(room string) string {
 	if !all.anyLacksUpgraded() {
 		return ""
 	}
-	if seats := r.guess(room).Lanes * cmp.Or(all.m.Settings.LaneSize, r.laneSize); seats <= r.panelFrom() {
+	if seats := r.guess(room).Lanes * cmp.Or(all.m.Settings.LaneSize, r.Registrar.laneSize); seats <= r.panelFrom() {
 		return ""
 	}
 	return all.oldNodeFor(room)

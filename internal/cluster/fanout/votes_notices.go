@@ -8,7 +8,6 @@ import (
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane/notice"
 	"example.com/freezeframe/internal/lib/apierr"
-	"example.com/freezeframe/internal/lib/sleep"
 )
 
 const (
@@ -51,18 +50,4 @@ func (r *Router) EndDebts(ctx context.Context, id uint32, c *command.Announced) 
 	defer cancel()
 	_, err := r.propose(ctx, id, command.KindAnnounced, c)
 	return err
-}
-
-// announceErasure ends the erasure of a room. It asks every shard, as a repeat no longer knows which ones had the room's lanes.
-func (r *Router) announceErasure(ctx context.Context) error {
-	return forEachShard(r.cluster.Shards(), func(id uint32) error {
-		// One try ends after announceWait, and the erasure may have longer than that.
-		for r.AwaitOwners(ctx, id, notice.AllOwners) != 0 {
-			if sleep.For(ctx, lookAgain) {
-				continue
-			}
-			return apierr.New(apierr.Unavailable, "the room is gone, but shard %d could not tell all others that its votes no longer count; try again", id)
-		}
-		return nil
-	})
 }

@@ -42,7 +42,7 @@ const (
 	stepWithin = 5 * time.Second
 )
 
-// Rooms is the steps of an erasure in the shards. fanout.Router has them, and describes them.
+// Rooms is the steps of an erasure in the shards. fanout.Erasures has them, and describes them.
 type Rooms interface {
 	EraseRoom(ctx context.Context, room string) error
 	EraseRoomSince(ctx context.Context, room string, since int64) (erasedAt int64, err error)

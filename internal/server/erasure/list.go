@@ -16,7 +16,7 @@ import (
 // logWithin bounds the wait for a number and for the nodes' disks.
 const logWithin = 5 * time.Second
 
-// Numbers is the list as shard 0 keeps it. fanout.Router implements it.
+// Numbers is the list as shard 0 keeps it. fanout.Erasures implements it.
 type Numbers interface {
 	ListErasures(ctx context.Context, c *command.ListErasures) (last uint64, err error)
 	ErasuresAfter(ctx context.Context, number uint64) (erasurelist.Page, error)

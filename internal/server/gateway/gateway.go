@@ -162,7 +162,7 @@ func (f *gateway) serve(ctx context.Context, socket net.Listener, member *node.N
 	batcher := ingest.New(link, ingest.Options{Phase: link.Phase, WriteTrips: member.Route.WriteTrips, AwaitOwners: member.Router.AwaitOwners, Gateway: announceID(name + " " + url)})
 	defer batcher.Close()
 	state := &health{member: member, joined: time.Now()}
-	f.api.Rooms, f.api.Reports, f.api.Cluster, f.api.Ready = rooms{member.Router, member}, batcher, operated{member.Route, member}, state.ready
+	f.api.Rooms, f.api.Reports, f.api.Cluster, f.api.Ready = member.Rooms(), batcher, operated{member.Route, member}, state.ready
 	f.api.Eraser, f.api.Judges, f.api.Stopping = member.Eraser, member.Router, ctx.Done()
 	clock := clusterClock{f.Now, member.Route}
 	f.api.Patient, f.api.Now = listener.Rested, clock.now

@@ -67,7 +67,7 @@ info:
     | tracks in one session's reports, with 4 more for each report | 2,097,152, which is an hour of the largest reports |
     | the time of one participant's sessions in one lane, added up | 100,000 s, so each person needs an id of their own |
     | steps of one track on one relay, added up | 10,000,000 |
-    | sessions of one room id, for the list of its names | 256 lanes, or about 2,000,000 |
+    | sessions of one room id, for the list of its names | 256 lanes, or about 4,000,000 |
 
     It is also refused if it must unpack over 1 GiB, or over 384 MiB of one lane's history.
 

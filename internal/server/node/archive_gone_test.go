@@ -32,7 +32,7 @@ func TestALostMountLosesNoReportAndNoErasure(t *testing.T) {
 	check(t, errors.Join(os.Rename(mounted, away), os.MkdirAll(mounted, 0o700)))
 	c.play(kept)
 	lines := must(c.export(kept.room))
-	check(t, errors.Join(c.nodes[0].Router.EraseRoom(c.ctx, doomed.room), c.backUpBy(c.nodes[0].Router.ThinBackup, io.Discard)))
+	check(t, errors.Join(c.nodes[0].Router.Erasures.EraseRoom(c.ctx, doomed.room), c.backUpBy(c.nodes[0].Router.Backups.ThinBackup, io.Discard)))
 	time.Sleep(4 * time.Second) // in which a wrong step could be taken
 	if written := must(filepath.Glob(mounted + "/*/*/*.pack")); len(written) > 0 {
 		t.Errorf("%v was written to the bare mount point", written)

@@ -41,7 +41,7 @@ func (c *cluster) segmentBytes() (size int64) {
 // archived waits until the blocks of all that has been saved are only in the archive.
 func (c *cluster) archived() {
 	c.t.Helper()
-	check(c.t, c.backUpBy(c.nodes[0].Router.ThinBackup, new(bytes.Buffer))) // which has it sealed
+	check(c.t, c.backUpBy(c.nodes[0].Router.Backups.ThinBackup, new(bytes.Buffer))) // which has it sealed
 	for range 2 {
 		time.Sleep(2 * c.configs[0].SealEvery) // as the other copies do a little later
 		c.eventually("the blocks have left the disks", func() bool { return c.segmentBytes() == 0 })
@@ -90,12 +90,12 @@ func TestHistoryInADirectory(t *testing.T) {
 	same(c, "from the archive")
 
 	var backup bytes.Buffer
-	check(t, c.backUpBy(c.nodes[0].Router.ThinBackup, &backup))
+	check(t, c.backUpBy(c.nodes[0].Router.Backups.ThinBackup, &backup))
 	stored := nonZeroBytes(archive)
 	if backup.Len() > stored/2 {
 		t.Errorf("the backup has %d bytes, and the archive %d", backup.Len(), stored)
 	}
-	check(t, c.nodes[0].Router.EraseRoom(c.ctx, doomed.room))
+	check(t, c.nodes[0].Router.Erasures.EraseRoom(c.ctx, doomed.room))
 	c.eventually("the room has left the archive", func() bool { return nonZeroBytes(archive) < stored*2/3 })
 
 	// Each node in turn loses its disk, until no copy is left that has ever held a block.
@@ -161,7 +161,7 @@ func TestHistoryInS3ThatStalls(t *testing.T) {
 
 	stalled.Store(false)
 	c.archived()
-	check(t, c.nodes[0].Router.EraseName(c.ctx, recent.room, recent.sessions[0].Participant))
+	check(t, c.nodes[0].Router.Erasures.EraseName(c.ctx, recent.room, recent.sessions[0].Participant))
 	if !slices.Equal(must(c.export(old.room)), lines) || !slices.Equal(must(c.digests(old)), digests) || !slices.Equal(must(c.digests(recent)), recentDigests) {
 		t.Error("the rooms have changed")
 	}

@@ -21,7 +21,7 @@ func TestABackupOutlastsAStall(t *testing.T) {
 		c.eventually("the clock is trusted", remote.ClockTrusted)
 		links.armed.Store(true)
 		outcome := make(chan error, 1)
-		go func() { outcome <- remote.Router.Backup(c.ctx, io.Discard) }()
+		go func() { outcome <- remote.Router.Backups.Backup(c.ctx, io.Discard) }()
 		c.eventually("the stall begins", func() bool { return !links.armed.Load() || len(outcome) > 0 })
 		if links.armed.Swap(false) {
 			return false

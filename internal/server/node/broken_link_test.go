@@ -30,7 +30,7 @@ func TestAnEdgeWritesToALeaderThatItHasNoLinkTo(t *testing.T) {
 	for i, config := range c.configs {
 		lost.Store(config.Address)
 		check(t, c.despiteStalls(func() error {
-			_, err := edge.Router.Register(c.ctx, s.room, s.sessions)
+			_, err := edge.Router.Registrar.Register(c.ctx, s.room, s.sessions)
 			return err
 		}))
 		c.postAt(batcher, addresses, batches[i*len(batches)/len(c.configs):(i+1)*len(batches)/len(c.configs)])
@@ -73,7 +73,7 @@ func TestIncidentsBackupsAndErasuresCrossABrokenLinkBetweenTwoLeaders(t *testing
 	var monitor, other int
 	c.eventually("some room's shard is led by another node than the monitor", func() bool {
 		for _, m.id = range rooms {
-			home := must(c.nodes[0].Router.Register(c.ctx, m.id, m.sessions()))[0].Shard
+			home := must(c.nodes[0].Router.Registrar.Register(c.ctx, m.id, m.sessions()))[0].Shard
 			monitor, other = leaderOf(0), leaderOf(home)
 			if monitor >= 0 && other >= 0 && monitor != other {
 				return true
@@ -81,7 +81,7 @@ func TestIncidentsBackupsAndErasuresCrossABrokenLinkBetweenTwoLeaders(t *testing
 		}
 		return false
 	})
-	addresses := must(c.nodes[0].Router.Register(c.ctx, m.id, m.sessions()))
+	addresses := must(c.nodes[0].Router.Registrar.Register(c.ctx, m.id, m.sessions()))
 	one, another := c.configs[monitor].Address, c.configs[other].Address
 	apart.Store([2]string{one, another}, true)
 	apart.Store([2]string{another, one}, true)
@@ -97,5 +97,5 @@ func TestIncidentsBackupsAndErasuresCrossABrokenLinkBetweenTwoLeaders(t *testing
 		return told
 	})
 	check(t, c.backUp(monitor, io.Discard))
-	check(t, c.despiteStalls(func() error { return c.nodes[monitor].Router.EraseRoom(c.ctx, m.id) }))
+	check(t, c.despiteStalls(func() error { return c.nodes[monitor].Router.Erasures.EraseRoom(c.ctx, m.id) }))
 }

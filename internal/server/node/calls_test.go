@@ -59,7 +59,7 @@ func (m call) span() clock.Span { return clock.Span{From: m.opened + 30_000, To:
 
 // hold registers a call at the first node, and saves all its reports.
 func (c *cluster) hold(m call) []command.Address {
-	addresses := must(c.nodes[0].Router.Register(c.ctx, m.id, m.sessions()))
+	addresses := must(c.nodes[0].Router.Registrar.Register(c.ctx, m.id, m.sessions()))
 	var all []batch
 	for i := range addresses {
 		all = append(all, batch{i, m.reports(i, 0, callSeconds)})

@@ -19,7 +19,7 @@ func TestASessionNeverJoinsAtAnOldTick(t *testing.T) {
 	now := func() time.Time { return time.Now().Add(time.Duration(ahead.Load())) }
 	c := start(t, 1, node.Config{Now: now, Lateness: time.Second, Retention: time.Hour})
 	router := c.nodes[0].Router
-	must(router.Register(c.ctx, "r", []report.Session{{ID: "first", Participant: "u"}}))
+	must(router.Registrar.Register(c.ctx, "r", []report.Session{{ID: "first", Participant: "u"}}))
 	c.eventually("the shard has had a tick", func() bool {
 		at := now().UnixMilli()
 		v, err := c.service(0).Verdict(c.ctx, "r", "u", clock.Span{From: at - 1000, To: at}, query.Options{})
@@ -29,7 +29,7 @@ func TestASessionNeverJoinsAtAnOldTick(t *testing.T) {
 	ahead.Store(int64(time.Minute))
 	asked := now().UnixMilli()
 	c.eventually("the session is registered", func() bool {
-		_, err := router.Register(c.ctx, "r", []report.Session{{ID: "second", Participant: "u"}})
+		_, err := router.Registrar.Register(c.ctx, "r", []report.Session{{ID: "second", Participant: "u"}})
 		if !apierr.Is(err, apierr.Unavailable) {
 			check(t, err)
 		}

@@ -179,11 +179,11 @@ func (c *cluster) erase(room, participant string, repeats int64) error {
 	return c.inTurn(func() error {
 		switch router := c.nodes[0].Router; {
 		case repeats != 0:
-			return router.EraseAgain(c.ctx, room, participant, repeats)
+			return router.Erasures.EraseAgain(c.ctx, room, participant, repeats)
 		case participant != "":
-			return router.EraseName(c.ctx, room, participant)
+			return router.Erasures.EraseName(c.ctx, room, participant)
 		default:
-			return router.EraseRoom(c.ctx, room)
+			return router.Erasures.EraseRoom(c.ctx, room)
 		}
 	})
 }
@@ -253,7 +253,7 @@ func (s *show) batches(rng *rand.Rand) (all []batch) {
 }
 
 func (c *cluster) register(s *show) []command.Address {
-	return must(c.nodes[0].Router.Register(c.ctx, s.room, s.sessions))
+	return must(c.nodes[0].Router.Registrar.Register(c.ctx, s.room, s.sessions))
 }
 
 func (c *cluster) post(addresses []command.Address, batches []batch) {

@@ -46,7 +46,7 @@ func TestAVouchForOneNodeLosesNoRoomThatTheOtherTwoHave(t *testing.T) {
 	var rooms []string
 	for i := range 20 {
 		rooms = append(rooms, fmt.Sprint("room-", i))
-		must(c.nodes[0].Router.Register(c.ctx, rooms[i], []report.Session{{ID: "s", Participant: "u", JoinedAt: time.Now().UnixMilli()}}))
+		must(c.nodes[0].Router.Registrar.Register(c.ctx, rooms[i], []report.Session{{ID: "s", Participant: "u", JoinedAt: time.Now().UnixMilli()}}))
 	}
 	c.eventually("it waits for its peers", func() bool {
 		return slices.ContainsFunc(must(c.nodes[2].Route.Status(c.ctx)).Nodes, func(n dispatch.NodeStatus) bool { return n.NeedsVouch })
@@ -81,7 +81,7 @@ func TestAFounderOnADirectoryFromBeforeTheClusterGrewLosesNothing(t *testing.T) 
 	register := func(at int, room string, within time.Duration) error {
 		ctx, cancel := context.WithTimeout(c.ctx, within)
 		defer cancel()
-		_, err := c.nodes[at].Router.Register(ctx, room, []report.Session{{ID: "s", Participant: "u", JoinedAt: time.Now().UnixMilli()}})
+		_, err := c.nodes[at].Router.Registrar.Register(ctx, room, []report.Session{{ID: "s", Participant: "u", JoinedAt: time.Now().UnixMilli()}})
 		return err
 	}
 	check(t, register(0, "alone", patience))

@@ -20,7 +20,7 @@ import (
 
 // slowNotes holds notes up, as an election does.
 type slowNotes struct {
-	*fanout.Router
+	node.Rooms
 	// meanwhile runs before the next note is sent.
 	meanwhile func()
 }
@@ -42,12 +42,12 @@ func finalRig(t *testing.T) (c *cluster, rooms *slowNotes, ask, revise func() st
 	m := call{id: "room", relay: "fra-3", opened: time.Now().Add(-10 * time.Minute).UnixMilli(), people: 5, hit: true, uplink: true}
 	speaker := m.sessions()[:1]
 	speaker[0].Role = report.Speaker // a host is not named
-	must(c.nodes[0].Router.Register(c.ctx, m.id, speaker))
+	must(c.nodes[0].Router.Registrar.Register(c.ctx, m.id, speaker))
 	c.hold(m)
 	c.finalOn(m)
 	file := auth.NewFile(time.Now())
 	keys := auth.NewKeys(file)
-	rooms = &slowNotes{Router: c.nodes[0].Router}
+	rooms = &slowNotes{Rooms: c.nodes[0].Rooms()}
 	api := httpapi.New(httpapi.Config{
 		Rooms: rooms, Cluster: c.nodes[0].Route, Ready: c.nodes[0].Ready, Keys: keys, SignIn: auth.NewConsole(keys, false), Page: http.NotFoundHandler(),
 		Audit: must(audit.Open(filepath.Join(t.TempDir(), "audit"))), TicketWait: 2 * time.Second, Now: time.Now,
@@ -82,7 +82,7 @@ func finalRig(t *testing.T) (c *cluster, rooms *slowNotes, ask, revise func() st
 func TestAnErasedNameDoesNotComeBackAsAnEarlierFinal(t *testing.T) {
 	t.Parallel()
 	c, rooms, ask, revise := finalRig(t)
-	rooms.meanwhile = func() { check(t, rooms.EraseName(c.ctx, "room", "u-0")) }
+	rooms.meanwhile = func() { check(t, rooms.Erasures.EraseName(c.ctx, "room", "u-0")) }
 	if !strings.Contains(ask(), "Guest 0") {
 		t.Fatal("the verdict does not name the speaker")
 	}
@@ -99,7 +99,7 @@ func TestAFinalThatFollowsAnErasureIsShownWhenItIsOverturned(t *testing.T) {
 	c, rooms, ask, revise := finalRig(t)
 	ask()
 	time.Sleep(time.Second)
-	check(t, rooms.EraseName(c.ctx, "room", "u-4"))
+	check(t, rooms.Erasures.EraseName(c.ctx, "room", "u-4"))
 	if body := ask(); !strings.Contains(body, `"status":"final"`) {
 		t.Fatal(body)
 	}

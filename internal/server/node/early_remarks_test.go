@@ -28,7 +28,7 @@ func TestDuringAnUpgradeOnlyARegistrationWithARemarkIsRefused(t *testing.T) {
 	anna := annaIn("a")
 	anna.JoinedAt = time.Now().UnixMilli()
 	for _, anna.Remark = range []report.Remark{{LeftReason: "removed"}, {Measured: report.False}} {
-		_, err := upgrading.Register(c.ctx, "weekly", []report.Session{anna})
+		_, err := upgrading.Registrar.Register(c.ctx, "weekly", []report.Session{anna})
 		if !apierr.Is(err, apierr.Unavailable) || !strings.Contains(err.Error(), "until the upgrade") {
 			t.Errorf("%+v gets %v", anna.Remark, err)
 		}
@@ -36,7 +36,7 @@ func TestDuringAnUpgradeOnlyARegistrationWithARemarkIsRefused(t *testing.T) {
 	c.expectWithout("weekly", anna.Name)
 	for _, anna.Remark = range []report.Remark{{}, {Measured: report.True}} {
 		check(t, c.asTold(func() error {
-			_, err := upgrading.Register(c.ctx, "weekly", []report.Session{anna})
+			_, err := upgrading.Registrar.Register(c.ctx, "weekly", []report.Session{anna})
 			return err
 		}))
 	}

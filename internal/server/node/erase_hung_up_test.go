@@ -48,7 +48,7 @@ func TestARegistrationWhoseCallerHungUpBringsNothingBack(t *testing.T) {
 	abandoned := c.hungUp()
 	var resumed sync.WaitGroup
 	for _, room := range []string{"weekly", "weekly", "weekly", "weekly", "never", "never"} {
-		resumed.Go(func() { _, _ = c.nodes[0].Router.Register(abandoned, room, []report.Session{annaIn("a")}) })
+		resumed.Go(func() { _, _ = c.nodes[0].Router.Registrar.Register(abandoned, room, []report.Session{annaIn("a")}) })
 	}
 	resumed.Wait()
 	c.expectWithout("weekly", "u-1")

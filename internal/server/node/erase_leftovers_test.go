@@ -28,8 +28,8 @@ func (c *cluster) staysOfAnna() string {
 // withLeftoverLane has what release 2.0.0 could leave: a further lane of a room that has been erased.
 func withLeftoverLane(t *testing.T) *cluster {
 	c := start(t, 1, node.Config{})
-	must(c.nodes[0].Router.Register(c.ctx, "7731", []report.Session{annaIn("a")}))
-	check(t, c.nodes[0].Router.EraseRoom(c.ctx, "7731"))
+	must(c.nodes[0].Router.Registrar.Register(c.ctx, "7731", []report.Session{annaIn("a")}))
+	check(t, c.nodes[0].Router.Erasures.EraseRoom(c.ctx, "7731"))
 	register := &command.Register{Lane: command.LaneName{Room: "7731", Home: 1, Number: 1}, Sessions: []report.Session{annaIn("b")}, Now: time.Now().UnixMilli() - 1000}
 	must(c.nodes[0].Route.Propose(c.ctx, 1, command.Encode(command.KindRegister, register)))
 	if !strings.Contains(c.staysOfAnna(), "Kowalska") {
@@ -51,7 +51,7 @@ func TestErasingAPersonReachesALaneThatNoRoomLists(t *testing.T) {
 func TestErasingARoomAgainRemovesALaneThatNoRoomLists(t *testing.T) {
 	t.Parallel()
 	c := withLeftoverLane(t)
-	check(t, c.nodes[0].Router.EraseRoom(c.ctx, "7731"))
+	check(t, c.nodes[0].Router.Erasures.EraseRoom(c.ctx, "7731"))
 	if stays := c.staysOfAnna(); strings.Contains(stays, "7731") {
 		t.Errorf("the search still gives %s", stays)
 	}
@@ -62,7 +62,7 @@ func TestErasingANameReachesANoteOfRelease2(t *testing.T) {
 	t.Parallel()
 	c := start(t, 1, node.Config{})
 	router := c.nodes[0].Router
-	must(router.Register(c.ctx, "7731", []report.Session{{ID: "staying", Participant: "u-2"}}))
+	must(router.Registrar.Register(c.ctx, "7731", []report.Session{{ID: "staying", Participant: "u-2"}}))
 	check(t, router.PutNote(c.ctx, "7731", "issued/1", []byte(`{"verdict":{"reading":{"participant":"u-1","name":"Anna Kowalska"}}}`)))
 	if err := c.erase("7731", "u-1", 0); len(must(router.Notes(c.ctx, "7731", ""))) > 0 {
 		t.Errorf("the erasure gives %v, and the note is still there", err)
@@ -74,7 +74,7 @@ func TestAnAddedShardKnowsWhoWasErased(t *testing.T) {
 	c := start(t, 3, node.Config{})
 	erasedAt := time.Now().UnixMilli()
 	c.staysOfAnna() // which waits for the index
-	must(c.nodes[0].Router.BarName(c.ctx, "u-1", erasedAt))
+	must(c.nodes[0].Router.Erasures.BarName(c.ctx, "u-1", erasedAt))
 	c.join(node.Config{})
 	anna := annaIn("a")
 	anna.JoinedAt, anna.LeftAt = erasedAt-1000, erasedAt+1000

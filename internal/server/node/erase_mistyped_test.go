@@ -18,7 +18,7 @@ func TestANameThatIsGivenAsAnIdLeavesTheDisks(t *testing.T) {
 		t.Run(path, func(t *testing.T) {
 			t.Parallel()
 			c := start(t, 3, node.Config{SealEvery: 200 * time.Millisecond, DeadAfter: 3 * time.Second})
-			must(c.nodes[0].Router.Register(c.ctx, "7731", []report.Session{annaIn("a")}))
+			must(c.nodes[0].Router.Registrar.Register(c.ctx, "7731", []report.Session{annaIn("a")}))
 			c.staysOfAnna() // which waits for the index
 			check(t, c.nodes[2].Close())
 			c.nodes = c.nodes[:2]

@@ -31,15 +31,15 @@ func TestAnErasedNameOutlastsTheErasureOfItsRoom(t *testing.T) {
 			sessions[1].JoinedAt = one.joinedAt
 			ended := sessions[0]
 			ended.LeftAt = time.Now().Add(2 * time.Hour).UnixMilli()
-			must(router.Register(c.ctx, room, []report.Session{ended, sessions[1]}))
+			must(router.Registrar.Register(c.ctx, room, []report.Session{ended, sessions[1]}))
 			for _, participant := range one.erasures {
 				if participant != "" {
 					check(t, c.erase(room, participant, 0))
 				} else {
-					check(t, router.EraseRoom(c.ctx, room))
+					check(t, router.Erasures.EraseRoom(c.ctx, room))
 					if len(one.erasures) > 2 { // so that the next erasure has a room to remove
 						c.load(room, sessions[0])
-						must(router.Register(c.ctx, room, []report.Session{ended}))
+						must(router.Registrar.Register(c.ctx, room, []report.Session{ended}))
 					}
 				}
 			}

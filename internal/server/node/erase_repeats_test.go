@@ -27,7 +27,7 @@ func (c *cluster) asTold(call func() error) (err error) {
 func (c *cluster) send(room string, sessions ...report.Session) {
 	c.t.Helper()
 	check(c.t, c.asTold(func() error {
-		_, err := c.nodes[0].Router.Register(c.ctx, room, sessions)
+		_, err := c.nodes[0].Router.Registrar.Register(c.ctx, room, sessions)
 		return err
 	}))
 }
@@ -245,7 +245,7 @@ func (c *cluster) sendAs(reload int64, room string, sessions ...report.Session) 
 	c.t.Helper()
 	ctx, erased := fanout.WithErasureTime(fanout.WithReload(c.ctx, reload))
 	check(c.t, c.asTold(func() error {
-		_, err := c.nodes[0].Router.Register(ctx, room, sessions)
+		_, err := c.nodes[0].Router.Registrar.Register(ctx, room, sessions)
 		return err
 	}))
 	return erased.At()

@@ -97,7 +97,7 @@ func TestARestoreTakesTheSessionsThatWereRegisteredAhead(t *testing.T) {
 		config := node.Config{LaneSize: 1}
 		source, later := start(t, 1, config), time.Now().Add(30*time.Minute).UnixMilli()
 		ahead := []report.Session{{ID: "home", Participant: "u-1", Name: "Anna Kowalska", JoinedAt: later}, {ID: "further", Participant: "u-1", Name: "Anna Kowalska", JoinedAt: later}}
-		must(source.nodes[0].Router.Register(source.ctx, "weekly", ahead))
+		must(source.nodes[0].Router.Registrar.Register(source.ctx, "weekly", ahead))
 		check(t, source.nodes[0].Router.PutNote(source.ctx, "weekly", "issued/1", []byte("Anna Kowalska")))
 		backup := source.backupFile()
 		source.eraseAndLog(r.Room, r.Participant)
@@ -108,7 +108,7 @@ func TestARestoreTakesTheSessionsThatWereRegisteredAhead(t *testing.T) {
 			t.Errorf("the restore leaves %d notes and %s", len(notes), left)
 		}
 		ahead[0].LeftAt, ahead[1].LeftAt = later+1000, later+1000
-		must(c.nodes[0].Router.Register(c.ctx, "weekly", ahead))
+		must(c.nodes[0].Router.Registrar.Register(c.ctx, "weekly", ahead))
 		if left := c.text("weekly"); strings.Contains(left, "Anna") {
 			t.Errorf("the backend's left_at has brought back %s", left)
 		}
@@ -121,16 +121,16 @@ func TestARepeatedErasureHoldsForWhatCameAfterTheBackup(t *testing.T) {
 		config := node.Config{LaneSize: 1}
 		source := start(t, 1, config)
 		lacksTheRoom := source.backupFile()
-		must(source.nodes[0].Router.Register(source.ctx, "weekly", []report.Session{{ID: "a", Participant: "u-2"}}))
+		must(source.nodes[0].Router.Registrar.Register(source.ctx, "weekly", []report.Session{{ID: "a", Participant: "u-2"}}))
 		hasTheRoom := source.backupFile()
 		anna := report.Session{ID: "b", Participant: "u-1", Name: "Anna Kowalska", JoinedAt: time.Now().UnixMilli()}
-		must(source.nodes[0].Router.Register(source.ctx, "weekly", []report.Session{anna}))
+		must(source.nodes[0].Router.Registrar.Register(source.ctx, "weekly", []report.Session{anna}))
 		at := source.eraseAndLog(r.Room, r.Participant).At
 		anna.LeftAt = at + 2000
 		next := report.Session{ID: "next", Participant: "u-1", Name: "Anna Anew", JoinedAt: at + 1000, LeftAt: at + 2000}
 		for _, backup := range []string{lacksTheRoom, hasTheRoom} {
 			c := source.restored(backup, config)
-			must(c.nodes[0].Router.Register(c.ctx, "weekly", []report.Session{next, anna}))
+			must(c.nodes[0].Router.Registrar.Register(c.ctx, "weekly", []report.Session{next, anna}))
 			if left := c.text("weekly"); strings.Contains(left, "Kowalska") || !strings.Contains(left, "Anew") {
 				t.Errorf("the room has %s", left)
 			}
@@ -152,7 +152,7 @@ func TestARestoreSparesWhatBeganBeforeTheErasureWasNumbered(t *testing.T) {
 			return len(made) > 0
 		})
 		next := []report.Session{{ID: "next", Participant: "u-1", Name: "Anew", JoinedAt: time.Now().UnixMilli() + 1000}}
-		must(source.nodes[0].Router.Register(source.ctx, "weekly", next))
+		must(source.nodes[0].Router.Registrar.Register(source.ctx, "weekly", next))
 		check(t, source.nodes[0].Router.PutNote(source.ctx, "weekly", "issued/1", []byte("Anew")))
 		withIDs := made[0]
 		withIDs.Room, withIDs.Participant = r.Room, r.Participant
@@ -176,7 +176,7 @@ func TestARepeatSparesARoomThatWasMadeJustAfterAnErasureThatFoundNothing(t *test
 	for i := range 8 {
 		room, erasedBefore := fmt.Sprint("room-", i), i%2 == 0
 		if erasedBefore {
-			must(router.Register(c.ctx, room, past))
+			must(router.Registrar.Register(c.ctx, room, past))
 			check(t, c.erase(room, "", 0))
 			time.Sleep(5 * time.Millisecond)
 		}
@@ -230,7 +230,7 @@ func TestARestoreTakesOfAPersonJustWhatTheirErasureTook(t *testing.T) {
 	t.Parallel()
 	source := start(t, 1, node.Config{})
 	router := source.nodes[0].Router
-	must(router.Register(source.ctx, "weekly", []report.Session{{ID: "a", Participant: "u-1", Name: "Anna Kowalska"}}))
+	must(router.Registrar.Register(source.ctx, "weekly", []report.Session{{ID: "a", Participant: "u-1", Name: "Anna Kowalska"}}))
 	var backup, other string
 	eraser := *source.nodes[0].Eraser
 	eraser.Rooms = slowRooms{router, func(room string) error {
@@ -242,7 +242,7 @@ func TestARestoreTakesOfAPersonJustWhatTheirErasureTook(t *testing.T) {
 		now := time.Now().UnixMilli()
 		other = fmt.Sprint("other-", now)
 		for room, name := range map[string]string{"weekly": "Anna Kowalska", other: "Anna Anew"} {
-			if _, err := router.Register(source.ctx, room, []report.Session{{ID: other, Participant: "u-1", Name: name, JoinedAt: now}}); err != nil {
+			if _, err := router.Registrar.Register(source.ctx, room, []report.Session{{ID: other, Participant: "u-1", Name: name, JoinedAt: now}}); err != nil {
 				return err
 			}
 		}
@@ -271,7 +271,7 @@ func TestARestoreNeedsNoneOfAnErasedRoomsReports(t *testing.T) {
 	source.archived()
 	backup := filepath.Join(t.TempDir(), "backup.zip")
 	file := must(os.Create(backup))
-	check(t, errors.Join(source.backUpBy(source.nodes[0].Router.ThinBackup, file), file.Close()))
+	check(t, errors.Join(source.backUpBy(source.nodes[0].Router.Backups.ThinBackup, file), file.Close()))
 	stored := nonZeroBytes(archive)
 	source.eraseAndLog(m.id, "")
 	source.eventually("the room has left the archive", func() bool { return nonZeroBytes(archive) < stored })
@@ -288,7 +288,7 @@ func TestARestoreThatIsCutShortServesNothingUntilItHasEnded(t *testing.T) {
 	var owed erasure.Owed
 	for i := range 100 {
 		room := fmt.Sprint("room-", i)
-		must(source.nodes[0].Router.Register(source.ctx, room, []report.Session{annaIn("a")}))
+		must(source.nodes[0].Router.Registrar.Register(source.ctx, room, []report.Session{annaIn("a")}))
 		owed.Erasures = append(owed.Erasures, erasure.Erasure{Room: room, Hashes: eraser.Hashes{Room: eraser.HashOf(room)}, At: time.Now().UnixMilli() + 1})
 	}
 	content, c := must(os.ReadFile(source.backupFile())), plan(t, 3, node.Config{})

@@ -130,7 +130,7 @@ func (f faultless) Write(entry []byte) (int, error) {
 func (c *cluster) desk(n *node.Node, file *auth.File) desk {
 	keys := auth.NewKeys(file)
 	api := httpapi.New(httpapi.Config{
-		Rooms: n.Router, Eraser: n.Eraser, Cluster: n.Route, Ready: n.Ready, Keys: keys, SignIn: auth.NewConsole(keys, false), Page: http.NotFoundHandler(),
+		Rooms: n.Rooms(), Eraser: n.Eraser, Cluster: n.Route, Ready: n.Ready, Keys: keys, SignIn: auth.NewConsole(keys, false), Page: http.NotFoundHandler(),
 		Audit: audit.New(faultless{c.t}), Now: time.Now,
 	})
 	return desk{n, api, file}
@@ -201,7 +201,7 @@ func (s *storm) try(rng *rand.Rand, do func(context.Context, desk)) {
 
 // open has the call take place.
 func (s *storm) open(r *fatedRoom) {
-	addresses := must(s.steady.Router.Register(s.ctx, r.id, r.people))
+	addresses := must(s.steady.Router.Registrar.Register(s.ctx, r.id, r.people))
 	var all []batch
 	for i := range addresses {
 		reports := r.reports(i, 0, callSeconds)
@@ -233,7 +233,7 @@ func (s *storm) register(rng *rand.Rand, r *fatedRoom) {
 	if r.fate == roomErased || rng.IntN(2) == 0 {
 		session.LeftAt = r.opened + callSeconds*1000
 	}
-	s.try(rng, func(ctx context.Context, d desk) { _, _ = d.Router.Register(ctx, r.id, []report.Session{session}) })
+	s.try(rng, func(ctx context.Context, d desk) { _, _ = d.Router.Registrar.Register(ctx, r.id, []report.Session{session}) })
 }
 
 // link has a verdict on the forgotten listener stored, with their name.
@@ -298,8 +298,8 @@ func (s *storm) erase(rng *rand.Rand, r *fatedRoom) {
 }
 
 func (s *storm) meetAgain(r *fatedRoom) {
-	for _, err := s.steady.Router.Register(s.ctx, r.id, r.next); err != nil && s.ctx.Err() == nil; {
-		_, err = s.steady.Router.Register(s.ctx, r.id, r.next)
+	for _, err := s.steady.Router.Registrar.Register(s.ctx, r.id, r.next); err != nil && s.ctx.Err() == nil; {
+		_, err = s.steady.Router.Registrar.Register(s.ctx, r.id, r.next)
 	}
 }
 
@@ -434,7 +434,7 @@ func eraseInAStorm(t *testing.T, rng *rand.Rand) {
 	pause(rng, time.Second)
 	s.eventually("a backup is made", func() bool {
 		backup.Reset()
-		return s.steady.Router.Backup(s.ctx, &backup) == nil
+		return s.steady.Router.Backups.Backup(s.ctx, &backup) == nil
 	})
 	close(backedUp)
 	s.join(config)

@@ -20,7 +20,7 @@ func TestAnErasureThatFindsNothingReachesWhatIsSetAside(t *testing.T) {
 	t.Parallel()
 	for _, path := range []string{"/v1/rooms/lost", "/v1/rooms/lost/participants/u-1/name", "/v1/rooms/7731/participants/u-9/name", "/v1/people/u-9/name"} {
 		c := start(t, 1, node.Config{})
-		must(c.nodes[0].Router.Register(c.ctx, "7731", []report.Session{annaIn("a")}))
+		must(c.nodes[0].Router.Registrar.Register(c.ctx, "7731", []report.Session{annaIn("a")}))
 		c.staysOfAnna() // which waits for the index
 		aside := filepath.Join(c.configs[0].Dir, "aside")
 		for shard := range c.configs[0].Shards {
@@ -39,7 +39,7 @@ func TestALaneThatNoRoomListsGoesWithoutTheNextMeeting(t *testing.T) {
 	t.Parallel()
 	c := start(t, 1, node.Config{LaneSize: 1})
 	router, erasedAt := c.nodes[0].Router, time.Now().Add(-time.Minute).UnixMilli()
-	must(router.Register(c.ctx, "7731", []report.Session{{ID: "host", Participant: "u-2"}, {ID: "next", Participant: "u-1", Name: "Anna Anew"}}))
+	must(router.Registrar.Register(c.ctx, "7731", []report.Session{{ID: "host", Participant: "u-2"}, {ID: "next", Participant: "u-1", Name: "Anna Anew"}}))
 	old := annaIn("b")
 	old.JoinedAt = erasedAt - 1000
 	register := &command.Register{Lane: command.LaneName{Room: "7731", Home: 99, Number: 1}, Sessions: []report.Session{old}, Now: time.Now().UnixMilli()}

@@ -34,7 +34,7 @@ func TestARegistrationThatAProxyDeliversAfterItsCallerHasGoneBringsNothingBack(t
 	defer fromProxy.Close()
 	check(t, c.eraseAsOperator("weekly", ""))
 	check(t, c.asTold(func() error {
-		_, err := c.nodes[0].Router.Register(caller.On(c.ctx, fromProxy), "weekly", []report.Session{held})
+		_, err := c.nodes[0].Router.Registrar.Register(caller.On(c.ctx, fromProxy), "weekly", []report.Session{held})
 		return err
 	}))
 	c.expectWithout("weekly", held.Participant)
@@ -148,11 +148,11 @@ func TestAnUpgradedClusterLogsTheSessionsOfALargeRoomThatRelease4Erased(t *testi
 func (c *cluster) eraseAsRelease4(room string) {
 	router := c.nodes[0].Router
 	ctx, erased := fanout.WithErasureTime(c.ctx)
-	check(c.t, c.asTold(func() error { return router.EraseRoom(ctx, room) }))
-	crowd := tombstone.Crowd(must(router.ErasedSessions(c.ctx, room, "")))
-	listed := must(router.ErasuresAfter(c.ctx, 0))
+	check(c.t, c.asTold(func() error { return router.Erasures.EraseRoom(ctx, room) }))
+	crowd := tombstone.Crowd(must(router.Erasures.ErasedSessions(c.ctx, room, "")))
+	listed := must(router.Erasures.ErasuresAfter(c.ctx, 0))
 	entry := command.ListedErasure{At: erased.At(), Room: eraser.HashOf(room).String(), Sessions: crowd}
-	must(router.ListErasures(c.ctx, &command.ListErasures{Members: listed.Members, Erasures: []command.ListedErasure{entry}}))
+	must(router.Erasures.ListErasures(c.ctx, &command.ListErasures{Members: listed.Members, Erasures: []command.ListedErasure{entry}}))
 }
 
 // A release before 4.0.0 logged no sessions with an erasure. So the backup, the logs and the request are the same whether the session was

@@ -44,7 +44,7 @@ func (n *Node) expireSessions(ctx context.Context, host *membership.Host) {
 func (n *Node) inheritErasures(ctx context.Context, added uint32) {
 	ctx, cancel := context.WithTimeout(ctx, inheritWithin)
 	defer cancel()
-	if err := n.Router.InheritErasures(ctx, added); err != nil {
+	if err := n.Router.Erasures.InheritErasures(ctx, added); err != nil {
 		slog.Info("an added shard takes no rooms until it knows who was erased; trying again", "shard", added, "error", err)
 	}
 }

@@ -15,12 +15,12 @@ func TestExpiredNamesLeaveTheLogWhileACopyIsAway(t *testing.T) {
 	check(t, c.nodes[2].Close())
 	c.nodes = c.nodes[:2]
 	router, now := c.nodes[0].Router, time.Now().UnixMilli()
-	must(router.Register(c.ctx, room, []report.Session{{ID: "s", Participant: "u-1", Name: name, JoinedAt: now - 1000, LeftAt: now}}))
+	must(router.Registrar.Register(c.ctx, room, []report.Session{{ID: "s", Participant: "u-1", Name: name, JoinedAt: now - 1000, LeftAt: now}}))
 	if !c.onDisk(name) {
 		t.Fatal("the search for the name on disk cannot find it")
 	}
 	gone := func() bool {
-		must(router.Register(c.ctx, room, []report.Session{{ID: "staying", Participant: "u-stays"}}))
+		must(router.Registrar.Register(c.ctx, room, []report.Session{{ID: "staying", Participant: "u-stays"}}))
 		time.Sleep(200 * time.Millisecond)
 		return !c.onDisk(name)
 	}

@@ -21,12 +21,12 @@ func TestARoomIDInUseShedsItsOldSessionsAndLanes(t *testing.T) {
 	for i := range 40 {
 		earlier = append(earlier, report.Session{ID: fmt.Sprint(i), Participant: fmt.Sprint("u-", i), Name: name, JoinedAt: now - 1000, LeftAt: now})
 	}
-	must(router.Register(c.ctx, room, earlier))
+	must(router.Registrar.Register(c.ctx, room, earlier))
 	if !c.onDisk(name) {
 		t.Fatal("the search for the name on disk cannot find it")
 	}
 	ask := func() *scan.Answer {
-		must(router.Register(c.ctx, room, []report.Session{{ID: "staying", Participant: "u-stays"}}))
+		must(router.Registrar.Register(c.ctx, room, []report.Session{{ID: "staying", Participant: "u-stays"}}))
 		time.Sleep(200 * time.Millisecond)
 		return must(must(router.Open(c.ctx, room)).Ask(c.ctx, &scan.Question{Everyone: true}))
 	}

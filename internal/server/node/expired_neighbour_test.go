@@ -63,7 +63,7 @@ func (c *cluster) wake() (m call, _ []command.Address, sleeper []report.Report) 
 		x := &r.Clock[0]
 		r.T, x.Sent, x.Server, x.Received = r.T-sleep, x.Sent+fast-sleep, x.Server-sleep, x.Received+fast-sleep
 	}
-	return m, must(c.nodes[0].Router.Register(c.ctx, m.id, sessions)), sleeper
+	return m, must(c.nodes[0].Router.Registrar.Register(c.ctx, m.id, sessions)), sleeper
 }
 
 func (m call) allBut(person int) (all []batch) {

@@ -51,7 +51,7 @@ func TestStatusNamesAnArchiveThatIsLeftOutOrNotHandedOver(t *testing.T) {
 
 	restored := plan(t, 1, config)
 	check(t, restored.found(file, nil))
-	check(t, restored.despiteStalls(func() error { return restored.nodes[0].Router.EraseRoom(restored.ctx, s.room) }))
+	check(t, restored.despiteStalls(func() error { return restored.nodes[0].Router.Erasures.EraseRoom(restored.ctx, s.room) }))
 	restored.showsFault("freezeframe hand-over")
 }
 

@@ -54,14 +54,14 @@ func TestAGrownClusterFindsEveryRoomAndUsesEveryShard(t *testing.T) {
 	var early [][]command.Address
 	for seed := range uint64(10) {
 		s := simulate(100+seed, 6, time.Minute, time.Minute)
-		shows, early = append(shows, s), append(early, must(c.nodes[0].Router.Register(c.ctx, s.room, s.sessions[:3])))
+		shows, early = append(shows, s), append(early, must(c.nodes[0].Router.Registrar.Register(c.ctx, s.room, s.sessions[:3])))
 		check(t, c.nodes[0].Router.PutNote(c.ctx, s.room, "issued/1", []byte("kept")))
 	}
 	c.grow(6, 8)
 
 	moved := 0
 	for i, s := range shows {
-		addresses := must(c.nodes[5].Router.Register(c.ctx, s.room, s.sessions))
+		addresses := must(c.nodes[5].Router.Registrar.Register(c.ctx, s.room, s.sessions))
 		if !slices.Equal(addresses[:3], early[i]) {
 			t.Fatalf("sessions of %s have moved", s.room)
 		}
@@ -99,7 +99,7 @@ func TestAGrownClusterFindsEveryRoomAndUsesEveryShard(t *testing.T) {
 		if notes := must(c.nodes[4].Router.Notes(c.ctx, s.room, "issued/")); s != keynote && len(notes) != 1 {
 			t.Errorf("%s has the notes %v", s.room, notes)
 		}
-		check(t, c.nodes[i%6].Router.EraseRoom(c.ctx, s.room))
+		check(t, c.nodes[i%6].Router.Erasures.EraseRoom(c.ctx, s.room))
 		if _, err := c.export(s.room); !apierr.Is(err, apierr.UnknownRoom) {
 			t.Errorf("%s was erased, and its export gives %v", s.room, err)
 		}
@@ -120,7 +120,7 @@ func TestAProcessWithAnOldMapRefusesRatherThanLeaveAShardOut(t *testing.T) {
 
 	var room string
 	session := []report.Session{{ID: "s", Participant: "u", JoinedAt: time.Now().UnixMilli()}}
-	for i := 0; room == "" || must(c.nodes[0].Router.Register(c.ctx, room, session))[0].Shard < 4; i++ {
+	for i := 0; room == "" || must(c.nodes[0].Router.Registrar.Register(c.ctx, room, session))[0].Shard < 4; i++ {
 		room = fmt.Sprint("room-", i)
 	}
 	_, stays := stale.Stays(c.ctx, &scan.StaysQuestion{Participant: "u", Span: clock.Span{From: session[0].JoinedAt - 1, To: session[0].JoinedAt + 1}, Limit: 1000})
@@ -150,7 +150,7 @@ func TestNoRoomIsMadeTwiceWhileShardsAreAdded(t *testing.T) {
 			var got [2]command.Address
 			var both sync.WaitGroup
 			for i := range got {
-				both.Go(func() { got[i] = must(routers[i].Router.Register(c.ctx, room, session))[0] })
+				both.Go(func() { got[i] = must(routers[i].Router.Registrar.Register(c.ctx, room, session))[0] })
 			}
 			both.Wait()
 			if got[0] != got[1] {
@@ -171,7 +171,7 @@ func TestNoRoomIsMadeTwiceWhileShardsAreAdded(t *testing.T) {
 	close(grown)
 	racing.Wait()
 	for i, want := range places {
-		if got := must(c.nodes[5].Router.Register(c.ctx, fmt.Sprint("room-", i), session))[0]; got != want {
+		if got := must(c.nodes[5].Router.Registrar.Register(c.ctx, fmt.Sprint("room-", i), session))[0]; got != want {
 			t.Fatalf("room-%d was at %+v, and is now at %+v", i, want, got)
 		}
 	}

@@ -90,7 +90,7 @@ func TestAnEdgeDeliversWhateverBecomesOfItsHub(t *testing.T) {
 func TestTroubleAtOneEdgeWakesTheRoomAtAnotherThroughTheirHubs(t *testing.T) {
 	t.Parallel()
 	c := start(t, dispatch.HubsFrom, node.Config{})
-	at := must(c.nodes[0].Router.Register(c.ctx, "call", []report.Session{{ID: "a", Participant: "a"}, {ID: "b", Participant: "b"}}))[0]
+	at := must(c.nodes[0].Router.Registrar.Register(c.ctx, "call", []report.Session{{ID: "a", Participant: "a"}, {ID: "b", Participant: "b"}}))[0]
 	var running sync.WaitGroup
 	defer running.Wait()
 	ctx, stop := context.WithCancel(c.ctx)

@@ -99,12 +99,12 @@ func TestANewLaneDoesNotReopenAFinalVerdict(t *testing.T) {
 	c.eventually("the verdict is final", func() bool { return ask().Status == verdict.Final })
 	final := ask()
 	for i := range 6 {
-		must(c.nodes[0].Router.Register(c.ctx, s.room, []report.Session{{ID: fmt.Sprint("new-", i), Participant: "newcomer"}}))
+		must(c.nodes[0].Router.Registrar.Register(c.ctx, s.room, []report.Session{{ID: fmt.Sprint("new-", i), Participant: "newcomer"}}))
 		if v := ask(); v.Status != verdict.Final || v.Digest != final.Digest || v.Watermark < final.Watermark {
 			t.Fatalf("after a newcomer: %+v", v)
 		}
 	}
-	must(c.nodes[0].Router.Register(c.ctx, s.room, []report.Session{{ID: "forgotten", Participant: "u", JoinedAt: s.span.From}}))
+	must(c.nodes[0].Router.Registrar.Register(c.ctx, s.room, []report.Session{{ID: "forgotten", Participant: "u", JoinedAt: s.span.From}}))
 	if v := ask(); v.Status != verdict.Revised || v.Late != 1 {
 		t.Fatalf("after a session was registered for the past: %+v", v)
 	}
@@ -152,7 +152,7 @@ func TestErasingALargeRoomWaitsForABackupsCut(t *testing.T) {
 	freeze(2, 0) // the end of one backup must not thaw another
 	brief, cancel := context.WithTimeout(c.ctx, time.Second)
 	defer cancel()
-	if err := router.EraseRoom(brief, s.room); err == nil {
+	if err := router.Erasures.EraseRoom(brief, s.room); err == nil {
 		t.Fatal("the room was erased between the cuts")
 	}
 	if !slices.Equal(must(c.export(s.room)), before) {
@@ -160,7 +160,7 @@ func TestErasingALargeRoomWaitsForABackupsCut(t *testing.T) {
 	}
 
 	erased := make(chan error)
-	go func() { erased <- router.EraseRoom(c.ctx, s.room) }()
+	go func() { erased <- router.Erasures.EraseRoom(c.ctx, s.room) }()
 	freeze(1, 0)
 	check(t, <-erased)
 	if _, err := c.export(s.room); !apierr.Is(err, apierr.UnknownRoom) {
@@ -188,14 +188,14 @@ func TestErasure(t *testing.T) {
 		t.Error("the name is still served, or more than the name has gone")
 	}
 
-	addresses := must(router.Register(c.ctx, other.room, other.sessions))
-	check(t, router.EraseRoom(c.ctx, s.room))
+	addresses := must(router.Registrar.Register(c.ctx, other.room, other.sessions))
+	check(t, router.Erasures.EraseRoom(c.ctx, s.room))
 	c.down()
 	c.up()
 	if _, err := c.export(s.room); !apierr.Is(err, apierr.UnknownRoom) {
 		t.Errorf("exporting an erased room: %v", err)
 	}
-	must(c.nodes[0].Router.Register(c.ctx, s.room, s.sessions[:9]))
+	must(c.nodes[0].Router.Registrar.Register(c.ctx, s.room, s.sessions[:9]))
 	if _, err := c.export(s.room); !apierr.Is(err, apierr.UnknownRoom) {
 		t.Errorf("exporting it after its sessions' left_at: %v", err)
 	}
@@ -228,7 +228,7 @@ func TestErasureWhileACopyIsAway(t *testing.T) {
 	if !c.onDisk(name) {
 		t.Fatal("the search for the name on disk cannot find it")
 	}
-	check(t, c.nodes[0].Router.EraseName(c.ctx, s.room, s.sessions[0].Participant))
+	check(t, c.nodes[0].Router.Erasures.EraseName(c.ctx, s.room, s.sessions[0].Participant))
 	c.eventually("the name has left the disks", func() bool { return !c.onDisk(name) })
 
 	want := must(c.export(s.room))

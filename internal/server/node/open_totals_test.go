@@ -15,7 +15,7 @@ func TestAnIncidentsTotalsAreWholeOnceTheirWatermarkHasPassed(t *testing.T) {
 	c := start(t, 3, node.Config{Lateness: time.Hour})
 	opened := time.Now().Add(-10 * time.Minute).UnixMilli()
 	prompt, slow := call{id: "prompt", relay: "fra-1", opened: opened, people: 3}, call{id: "slow", relay: "ams-1", opened: opened, people: 3}
-	owing := must(c.nodes[0].Router.Register(c.ctx, slow.id, slow.sessions()))
+	owing := must(c.nodes[0].Router.Registrar.Register(c.ctx, slow.id, slow.sessions()))
 	c.hold(prompt)
 	want := relayvote.Want{Relay: relayvote.AllRelays, About: prompt.relay, Seconds: relayvote.SecondsOver(prompt.span())}
 	question := &query.VotesQuestion{Wants: []relayvote.Want{want}, Until: prompt.span().To, Whole: true, Incident: true}

@@ -33,8 +33,8 @@ func annaIn(session string) report.Session {
 func TestWhatARegistrationAddsToAnErasedRoomIsNotServed(t *testing.T) {
 	c := start(t, 1, node.Config{LaneSize: 2})
 	router := c.nodes[0].Router
-	must(router.Register(c.ctx, "7731", []report.Session{{ID: "a", Participant: "u-2"}, {ID: "b", Participant: "u-3"}, {ID: "c", Participant: "u-4"}}))
-	c.registerAround("7731", annaIn("d"), func() { check(t, router.EraseRoom(c.ctx, "7731")) })
+	must(router.Registrar.Register(c.ctx, "7731", []report.Session{{ID: "a", Participant: "u-2"}, {ID: "b", Participant: "u-3"}, {ID: "c", Participant: "u-4"}}))
+	c.registerAround("7731", annaIn("d"), func() { check(t, router.Erasures.EraseRoom(c.ctx, "7731")) })
 
 	found := func() []scan.Stay {
 		return must(c.service(0).Stays(c.ctx, scan.StaysQuestion{Participant: "u-1", Span: clock.Always})).List
@@ -43,7 +43,7 @@ func TestWhatARegistrationAddsToAnErasedRoomIsNotServed(t *testing.T) {
 		t.Errorf("the person's sessions show %q in the erased room %q", stay.Member.Name, stay.Room)
 	}
 	// These are what erase room and erase person do.
-	roomErr, nameErr := router.EraseRoom(c.ctx, "7731"), router.EraseName(c.ctx, "7731", "u-1")
+	roomErr, nameErr := router.Erasures.EraseRoom(c.ctx, "7731"), router.Erasures.EraseName(c.ctx, "7731", "u-1")
 	for _, stay := range found() {
 		t.Errorf("erasing the room again gives %v, and the name %v, and %q is still served", roomErr, nameErr, stay.Member.Name)
 	}
@@ -54,7 +54,7 @@ func TestWhatARegistrationAddsToAnErasedRoomIsNotServed(t *testing.T) {
 func TestAnErasedNameDoesNotOpenAFurtherLane(t *testing.T) {
 	c := start(t, 1, node.Config{LaneSize: 2})
 	router := c.nodes[0].Router
-	must(router.Register(c.ctx, "7731", []report.Session{annaIn("a"), {ID: "b", Participant: "u-2"}}))
+	must(router.Registrar.Register(c.ctx, "7731", []report.Session{annaIn("a"), {ID: "b", Participant: "u-2"}}))
 	c.registerAround("7731", annaIn("c"), func() {
 		time.Sleep(10 * time.Millisecond)
 		route := c.nodes[0].Route
@@ -76,10 +76,10 @@ func TestALeftAtBringsBackNoSessionThatWasRegisteredAhead(t *testing.T) {
 	c := start(t, 1, node.Config{})
 	router, anna := c.nodes[0].Router, []report.Session{annaIn("a")}
 	anna[0].JoinedAt = time.Now().Add(30 * time.Minute).UnixMilli()
-	must(router.Register(c.ctx, "7731", anna))
-	check(t, router.EraseRoom(c.ctx, "7731"))
+	must(router.Registrar.Register(c.ctx, "7731", anna))
+	check(t, router.Erasures.EraseRoom(c.ctx, "7731"))
 	anna[0].LeftAt = anna[0].JoinedAt + 1
-	must(router.Register(c.ctx, "7731", anna))
+	must(router.Registrar.Register(c.ctx, "7731", anna))
 	if lines, err := c.export("7731"); err == nil {
 		t.Errorf("the room was erased, and a left_at brings back: %s", lines)
 	}

@@ -35,7 +35,7 @@ func webcast(m call) []report.Session {
 
 // holdWebcast registers the sessions through a router, and saves all their reports.
 func (c *cluster) holdWebcast(router *fanout.Router, m call, sessions []report.Session) []command.Address {
-	addresses := must(router.Register(c.ctx, m.id, sessions))
+	addresses := must(router.Registrar.Register(c.ctx, m.id, sessions))
 	var all []batch
 	for i := range addresses {
 		all = append(all, batch{i, m.reports(i, 0, callSeconds)})
@@ -84,7 +84,7 @@ func TestARoomWithAPanelHasTheFinalsOfDiagnose(t *testing.T) {
 	// Its sender was registered as a viewer, and lies in a lane that has none of the panel.
 	late := slices.Clone(sessions)
 	late[0].Role = report.Viewer
-	must(c.nodes[0].Router.Register(c.ctx, promoted.id, late[1:]))
+	must(c.nodes[0].Router.Registrar.Register(c.ctx, promoted.id, late[1:]))
 	c.holdWebcast(c.nodes[0].Router, promoted, late)
 
 	ofPanel := map[command.Address]bool{}
@@ -98,7 +98,7 @@ func TestARoomWithAPanelHasTheFinalsOfDiagnose(t *testing.T) {
 	if first := addresses[smallPanelFrom/4+3]; first.Shard != addresses[0].Shard {
 		t.Errorf("the panel's first lane is on shard %d, and the room's home is %d", first.Shard, addresses[0].Shard)
 	}
-	if again := must(c.nodes[1].Router.Register(c.ctx, placed.id, sessions)); !slices.Equal(again, addresses) {
+	if again := must(c.nodes[1].Router.Registrar.Register(c.ctx, placed.id, sessions)); !slices.Equal(again, addresses) {
 		t.Error("a repeated registration has moved some sessions")
 	}
 	for _, m := range []call{placed, unplaced, promoted} {
@@ -109,7 +109,7 @@ func TestARoomWithAPanelHasTheFinalsOfDiagnose(t *testing.T) {
 	cutOff := report.Session{ID: "cut-off", Participant: "u-cut-off", Role: report.Viewer, JoinedAt: time.Now().UnixMilli()}
 	must(c.nodes[0].Route.Propose(c.ctx, addresses[0].Shard, command.Encode(command.KindAssign, &command.Assign{Room: placed.id, Sessions: []report.Session{cutOff}})))
 	cutOff.Role = report.Speaker
-	must(c.nodes[0].Router.Register(c.ctx, placed.id, []report.Session{cutOff}))
+	must(c.nodes[0].Router.Registrar.Register(c.ctx, placed.id, []report.Session{cutOff}))
 	if slices.ContainsFunc(must(c.export(placed.id)), func(line string) bool { return strings.Contains(line, `"speaker"`) }) {
 		t.Error("a speaker lies in a lane that questions on the panel leave out")
 	}

@@ -22,7 +22,7 @@ func TestErasingAPersonReachesANoteThatOutlivedTheirSession(t *testing.T) {
 	d := c.desk(c.nodes[0], auth.NewFile(time.Now()))
 	c.staysOfAnna() // which waits for the index
 	for room, path := range map[string]string{"a": "/v1/people/of-a/name", "b": "/v1/rooms/b/participants/of-b/name"} {
-		must(d.Router.Register(c.ctx, room, []report.Session{{ID: "staying", Participant: "u-stays"}}))
+		must(d.Router.Registrar.Register(c.ctx, room, []report.Session{{ID: "staying", Participant: "u-stays"}}))
 		ctx := fanout.WithSources(c.ctx)
 		must(c.service(0).Names(ctx, room))
 		fanout.Quote(ctx, room, "of-"+room)
@@ -45,7 +45,7 @@ func TestALinkIsFoundByEveryNameInIt(t *testing.T) {
 		m := call{id: fmt.Sprint("room-", who), relay: "fra-3", opened: time.Now().Add(-time.Hour).UnixMilli(), people: 5, hit: true, uplink: true}
 		speaker := m.sessions()[:1]
 		speaker[0].Role, speaker[0].JoinedAt = report.Speaker, m.opened // a host is not named
-		must(d.Router.Register(c.ctx, m.id, speaker))
+		must(d.Router.Registrar.Register(c.ctx, m.id, speaker))
 		c.hold(m)
 		c.eventually("a verdict is issued", func() bool {
 			path := fmt.Sprintf("/v1/rooms/%s/issued?participant=u-1&from=%d&to=%d", m.id, m.span().From, m.span().To)
@@ -56,7 +56,7 @@ func TestALinkIsFoundByEveryNameInIt(t *testing.T) {
 	// BarName looks at no roster.
 	for who := range 2 {
 		room := fmt.Sprint("room-", who)
-		if quoted := must(d.Router.BarName(c.ctx, fmt.Sprint("u-", who), time.Now().UnixMilli()+1000)); !quoted || len(must(d.Router.Notes(c.ctx, room, "issued/"))) > 0 {
+		if quoted := must(d.Router.Erasures.BarName(c.ctx, fmt.Sprint("u-", who), time.Now().UnixMilli()+1000)); !quoted || len(must(d.Router.Notes(c.ctx, room, "issued/"))) > 0 {
 			t.Errorf("the issued verdict is not found by the name of u-%d", who)
 		}
 	}
@@ -68,7 +68,7 @@ func TestARepeatByHashReachesANoteThatOutlivedTheSession(t *testing.T) {
 	router := c.nodes[0].Router
 	c.staysOfAnna() // which waits for the index
 	for room, quoted := range map[string]string{"a": "u-gone", "b": "u-gone", "c": "u-stays"} {
-		must(router.Register(c.ctx, room, []report.Session{{ID: "staying", Participant: "u-stays", Name: "Ben"}}))
+		must(router.Registrar.Register(c.ctx, room, []report.Session{{ID: "staying", Participant: "u-stays", Name: "Ben"}}))
 		ctx := fanout.WithSources(c.ctx)
 		must(c.service(0).Names(ctx, room))
 		fanout.Quote(ctx, room, quoted)

@@ -28,7 +28,7 @@ func (c *cluster) atOnce(sessions []report.Session) ([]command.Address, []error)
 	for i := range sessions {
 		requests.Go(func() {
 			var got []command.Address
-			got, errs[i] = c.nodes[i%len(c.nodes)].Router.Register(c.ctx, roomOf(sessions[i]), sessions[i:i+1])
+			got, errs[i] = c.nodes[i%len(c.nodes)].Router.Registrar.Register(c.ctx, roomOf(sessions[i]), sessions[i:i+1])
 			copy(addresses[i:], got)
 		})
 	}

@@ -94,7 +94,7 @@ func TestARepeatReadsNoReportsUnlessSomethingHasChanged(t *testing.T) {
 	a.service = query.New(a, time.Now)
 	const straggler, unsynced = 14, 15
 	router, sessions := c.nodes[0].Router, a.sessions()
-	addresses := must(router.Register(c.ctx, a.id, sessions))
+	addresses := must(router.Registrar.Register(c.ctx, a.id, sessions))
 	send := func(session int, reports []report.Report) { c.post(addresses, []batch{{session, reports}}) }
 	for i := range straggler {
 		send(i, a.reports(i, 0, callSeconds))
@@ -130,7 +130,7 @@ func TestARepeatReadsNoReportsUnlessSomethingHasChanged(t *testing.T) {
 
 	sessions[1].LeftAt, sessions[1].LeftReason = a.span().To-1000, "PARTICIPANT_REMOVED"
 	sessions[1].Measured = report.False
-	must(router.Register(c.ctx, a.id, sessions[1:2]))
+	must(router.Registrar.Register(c.ctx, a.id, sessions[1:2]))
 	text = a.expectNews("a remark on the person", text)
 
 	check(t, c.erase(a.id, "u-0", 0))

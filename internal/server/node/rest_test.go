@@ -23,7 +23,7 @@ func TestRestingLanesAreLeftOutOfOtherTimesAndStillReached(t *testing.T) {
 		sessions = append(sessions, report.Session{ID: fmt.Sprint(i), Participant: fmt.Sprint("u-", i), Name: fmt.Sprintf("Name %d.", i)})
 	}
 	router, then := c.nodes[0].Router, time.Now().Add(time.Hour).UnixMilli()
-	addresses, span := must(router.Register(c.ctx, "reused", sessions)), clock.Span{From: then - 100_000, To: then + 100_000}
+	addresses, span := must(router.Registrar.Register(c.ctx, "reused", sessions)), clock.Span{From: then - 100_000, To: then + 100_000}
 	ask := func() *scan.Answer {
 		return must(must(router.Open(c.ctx, "reused")).Ask(c.ctx, &scan.Question{Windows: &window.Query{Grids: []window.Grid{{Span: span}}}}))
 	}
@@ -35,7 +35,7 @@ func TestRestingLanesAreLeftOutOfOtherTimesAndStillReached(t *testing.T) {
 	if got := ask(); got.Lanes != 12 || got.Resting > 10 || len(got.Windows.Grids[0].Series()) != 1 {
 		t.Errorf("after a report, %d of %d lanes were left out, and the others have %v", got.Resting, got.Lanes, got.Windows.Grids[0].Series())
 	}
-	if again := must(router.Register(c.ctx, "reused", sessions[8:10])); !slices.Equal(again, addresses[8:10]) {
+	if again := must(router.Registrar.Register(c.ctx, "reused", sessions[8:10])); !slices.Equal(again, addresses[8:10]) {
 		t.Errorf("a repeat gives %v, want %v", again, addresses[8:10])
 	}
 	check(t, c.erase("reused", "u-15", 0))

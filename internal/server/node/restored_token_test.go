@@ -27,11 +27,11 @@ func TestATokenFromBeforeARestoreReportsToNoOtherRoom(t *testing.T) {
 	for i := 0; backstage == stage || placement.FoundingShard(backstage.id, 4) != placement.FoundingShard(stage.id, 4); i++ {
 		backstage.id = fmt.Sprint("backstage-", i)
 	}
-	token := must(source.nodes[0].Router.Register(source.ctx, stage.id, stage.sessions()))[0]
+	token := must(source.nodes[0].Router.Registrar.Register(source.ctx, stage.id, stage.sessions()))[0]
 
 	c := restore(t, path, nil, 1, node.Config{})
-	must(c.nodes[0].Router.Register(c.ctx, backstage.id, backstage.sessions()))
-	must(c.nodes[0].Router.Register(c.ctx, stage.id, stage.sessions()))
+	must(c.nodes[0].Router.Registrar.Register(c.ctx, backstage.id, backstage.sessions()))
+	must(c.nodes[0].Router.Registrar.Register(c.ctx, stage.id, stage.sessions()))
 	batcher := c.batcher(0)
 	defer batcher.Close()
 	saved, _, _ := ingesttest.Save(c.ctx, batcher, token, stage.reports(0, 0, 10))

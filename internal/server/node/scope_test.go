@@ -25,7 +25,7 @@ func TestALaterRoundSkipsTheLanesThatCannotAddToItsAnswer(t *testing.T) {
 	c.finalOn(m)
 	joinLate := func(n int) {
 		late := report.Session{ID: fmt.Sprint("late-", n), Participant: fmt.Sprint("latecomer-", n), JoinedAt: m.span().From, LeftAt: m.span().To}
-		must(c.nodes[0].Router.Register(c.ctx, m.id, []report.Session{late}))
+		must(c.nodes[0].Router.Registrar.Register(c.ctx, m.id, []report.Session{late}))
 	}
 	open := func() query.Room { return must(c.nodes[1].Router.Open(c.ctx, m.id)) }
 	span := m.span()

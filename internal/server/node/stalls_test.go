@@ -57,7 +57,7 @@ func (c *cluster) erasure(d desk, path string) (status int, body string) {
 
 func (c *cluster) backUp(node int, w io.Writer) error {
 	c.t.Helper()
-	return c.backUpBy(c.nodes[node].Router.Backup, w)
+	return c.backUpBy(c.nodes[node].Router.Backups.Backup, w)
 }
 
 // backUpBy also tries again while the shards cannot be cut together in time, as the refusal asks. Nothing has been written by then.

@@ -18,7 +18,7 @@ func TestANodeStopsWhileASealKeepsFailing(t *testing.T) {
 	t.Parallel()
 	c := start(t, 1, node.Config{SealEvery: 200 * time.Millisecond})
 	m := call{id: "room", relay: "fra-3", opened: time.Now().Add(-10 * time.Minute).UnixMilli(), people: 2}
-	shard := must(c.nodes[0].Router.Register(c.ctx, m.id, m.sessions()))[0].Shard
+	shard := must(c.nodes[0].Router.Registrar.Register(c.ctx, m.id, m.sessions()))[0].Shard
 	// No segment can be made where a folder has its name.
 	var obstacles []string
 	for i := range 20 {

@@ -33,7 +33,7 @@ func TestANodeOfAnotherClusterAnswersForNothing(t *testing.T) {
 	register := func(stage string) (rooms []string) {
 		for i := range 32 { // enough to reach every shard
 			rooms = append(rooms, fmt.Sprint(stage, i))
-			must(router.Register(c.ctx, rooms[i], []report.Session{{ID: "s", Participant: "u"}}))
+			must(router.Registrar.Register(c.ctx, rooms[i], []report.Session{{ID: "s", Participant: "u"}}))
 		}
 		return rooms
 	}

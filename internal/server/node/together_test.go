@@ -62,7 +62,7 @@ func TestTicketsAskedTogetherGetTheAnswersOfThoseAskedAlone(t *testing.T) {
 		})
 		asking.Go(func() {
 			newcomer := report.Session{ID: fmt.Sprint("new-", n), Participant: fmt.Sprint("newcomer-", n)}
-			_, err := c.nodes[1].Router.Register(c.ctx, s.room, []report.Session{newcomer})
+			_, err := c.nodes[1].Router.Registrar.Register(c.ctx, s.room, []report.Session{newcomer})
 			if err == nil {
 				_, err = ask(c.ctx, n, newcomer.Participant)
 			}

@@ -16,7 +16,7 @@ func TestARoomIsKnownWhileItsReportsAreAcknowledged(t *testing.T) {
 	now := func() time.Time { return time.Now().Add(time.Duration(ahead.Load())) }
 	c := start(t, 1, node.Config{Now: now, LaneSize: 2, Retention: 3 * time.Second, Lateness: time.Second})
 	m := call{id: "control-room", relay: "fra-3", opened: now().UnixMilli(), people: 4}
-	staying := must(c.nodes[0].Router.Register(c.ctx, m.id, m.sessions()))[3]
+	staying := must(c.nodes[0].Router.Registrar.Register(c.ctx, m.id, m.sessions()))[3]
 	batcher := c.batcher(0)
 	defer batcher.Close()
 	for seq := range 4 {

@@ -25,7 +25,7 @@ func TestATrialPostsNothingToTheWebhook(t *testing.T) {
 	for i := range m.people {
 		all = append(all, batch{i, m.reports(i, 0, callSeconds)})
 	}
-	c.post(must(c.nodes[0].Router.Register(c.ctx, m.id, m.sessions())), all)
+	c.post(must(c.nodes[0].Router.Registrar.Register(c.ctx, m.id, m.sessions())), all)
 	c.eventually("the cluster posts", func() bool { return posts["/cluster"].Load() > 0 })
 
 	trial := plan(t, 1, node.Config{Webhook: receiver.URL + "/trial", WebhookLeastRoom: 3})

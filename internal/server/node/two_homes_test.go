@@ -27,7 +27,7 @@ func TestARepeatedErasureGivesNoRoomASecondHome(t *testing.T) {
 	_ = cutOff.Router.PutNote(c.ctx, m.id, "none", nil) // so it has its connections
 	time.Sleep(2 * time.Second)
 	_ = links.cutDuring(c, time.Second, func(ctx context.Context) error {
-		return cutOff.Router.EraseAgain(ctx, m.id, "", time.Now().Add(-day).UnixMilli())
+		return cutOff.Router.Erasures.EraseAgain(ctx, m.id, "", time.Now().Add(-day).UnixMilli())
 	})
 	c.grow(4, 6)
 	first := c.hold(m)
@@ -38,7 +38,7 @@ func TestARepeatedErasureGivesNoRoomASecondHome(t *testing.T) {
 	// The backend renews a token, through processes that have not seen the room yet.
 	for range 20 {
 		edge := connect(node.Config{})
-		again := must(edge.Router.Register(c.ctx, m.id, m.sessions()[1:2]))[0]
+		again := must(edge.Router.Registrar.Register(c.ctx, m.id, m.sessions()[1:2]))[0]
 		if again == first[1] {
 			continue
 		}

@@ -141,11 +141,11 @@ func (c *cluster) expectWaitForLogs() {
 				return err
 			},
 			"a registration of the next meeting": func() error {
-				_, err := n.Router.Register(ctx, "7731", []report.Session{{ID: "next", Participant: "u-next"}})
+				_, err := n.Router.Registrar.Register(ctx, "7731", []report.Session{{ID: "next", Participant: "u-next"}})
 				return err
 			},
 			"an export": func() error { return n.Router.Export(ctx, "7731", clock.Always, io.Discard) },
-			"a backup":  func() error { return n.Router.Backup(ctx, io.Discard) },
+			"a backup":  func() error { return n.Router.Backups.Backup(ctx, io.Discard) },
 		} {
 			reading.Go(func() {
 				if read() == nil {
@@ -161,7 +161,7 @@ func (c *cluster) expectWaitForLogs() {
 func (c *cluster) listLostErasure(room string, met func(at int64) []command.ErasedSession, idsTo *audit.Log) int64 {
 	n, at := c.nodes[0], time.Now().UnixMilli()+1
 	listed := command.ListedErasure{At: at, Room: eraser.HashOf(room).String(), Sessions: met(at)}
-	number := must(n.Router.ListErasures(c.ctx, &command.ListErasures{Erasures: []command.ListedErasure{listed}}))
+	number := must(n.Router.Erasures.ListErasures(c.ctx, &command.ListErasures{Erasures: []command.ListedErasure{listed}}))
 	if idsTo != nil {
 		check(c.t, idsTo.Keep(c.ctx, []audit.Entry{{Action: "erased", Cluster: n.Route.Cluster(), Erasure: number, From: at, Room: room, RoomHash: listed.Room}}))
 	}

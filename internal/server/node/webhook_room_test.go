@@ -35,7 +35,7 @@ func TestTheWebhookHearsOfASenderWhomFewOfALargeRoomWatch(t *testing.T) {
 		all = append(all, batch{i, reports})
 	}
 	gone := report.Session{ID: "gone", Participant: "u-99", JoinedAt: m.opened, LeftAt: m.opened + 1000}
-	c.post(must(c.nodes[0].Router.Register(c.ctx, m.id, append(m.sessions(), gone))), all)
+	c.post(must(c.nodes[0].Router.Registrar.Register(c.ctx, m.id, append(m.sessions(), gone))), all)
 	c.eventually("the webhook hears of it", heard.Load)
 	check(t, c.inTurn(func() error {
 		viewers, err := query.Viewers(c.ctx, c.nodes[0].Router, &incident.Incident{Room: m.id, Start: m.opened + 40_000})

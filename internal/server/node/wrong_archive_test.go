@@ -39,7 +39,7 @@ func TestAMistypedArchiveOnOneNodeLosesNoRoom(t *testing.T) {
 		for _, send := range sends {
 			send(part)
 		}
-		check(t, c.backUpBy(c.nodes[0].Router.ThinBackup, io.Discard)) // which has it sealed
+		check(t, c.backUpBy(c.nodes[0].Router.Backups.ThinBackup, io.Discard)) // which has it sealed
 		c.eventually("the blocks have left the disks of the nodes that are right", func() bool { return right.segmentBytes() == 0 })
 	}
 	want := map[string][]string{}
@@ -68,7 +68,7 @@ func TestAMistypedArchiveOnOneNodeLosesNoRoom(t *testing.T) {
 	c.archived()
 	stored := nonZeroBytes(dir)
 	for _, s := range doomed {
-		check(t, c.nodes[0].Router.EraseRoom(c.ctx, s.room))
+		check(t, c.nodes[0].Router.Erasures.EraseRoom(c.ctx, s.room))
 	}
 	c.eventually("the rooms have left the archive", func() bool { return nonZeroBytes(dir) < stored*3/4 })
 	c.down()
