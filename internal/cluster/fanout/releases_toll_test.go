@@ -70,7 +70,7 @@ func talk(ctx context.Context, t *testing.T, n *node.Node, people int, opened in
 	for i := range sessions {
 		sessions[i] = report.Session{ID: fmt.Sprint("s-", i), Participant: fmt.Sprint("u-", i), JoinedAt: opened}
 	}
-	seats, err := patiently(ctx, func() ([]command.Address, error) { return n.Router.Register(ctx, "talk", sessions) })
+	seats, err := patiently(ctx, func() ([]command.Address, error) { return n.Router.Registrar.Register(ctx, "talk", sessions) })
 	noError(t, err)
 	batcher := ingest.New(n.Route, ingest.Options{Timeout: time.Minute, AwaitOwners: n.Router.AwaitOwners})
 	defer batcher.Close()

@@ -233,7 +233,7 @@ func TestARestoreTakesOfAPersonJustWhatTheirErasureTook(t *testing.T) {
 	must(router.Registrar.Register(source.ctx, "weekly", []report.Session{{ID: "a", Participant: "u-1", Name: "Anna Kowalska"}}))
 	var backup, other string
 	eraser := *source.nodes[0].Eraser
-	eraser.Rooms = slowRooms{router, func(room string) error {
+	eraser.Rooms = slowRooms{router.Erasures, func(room string) error {
 		if room != "weekly" {
 			return nil
 		}
