@@ -233,7 +233,9 @@ func (s *storm) register(rng *rand.Rand, r *fatedRoom) {
 	if r.fate == roomErased || rng.IntN(2) == 0 {
 		session.LeftAt = r.opened + callSeconds*1000
 	}
-	s.try(rng, func(ctx context.Context, d desk) { _, _ = d.Router.Registrar.Register(ctx, r.id, []report.Session{session}) })
+	s.try(rng, func(ctx context.Context, d desk) {
+		_, _ = d.Router.Registrar.Register(ctx, r.id, []report.Session{session})
+	})
 }
 
 // link has a verdict on the forgotten listener stored, with their name.
