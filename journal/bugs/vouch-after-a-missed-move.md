@@ -24,3 +24,18 @@ The directory needed the heir's own copy to elect a leader, so nobody answered. 
 **Test.** `TestAnEmptiedNodeThatFirstSawAMapFromBeforeItJoinedFindsItsPlace` starts the nodes in that order. Without the fix it fails with CI's message.
 
 **Not chosen.** Waiting for all seeds before taking a map. A seed may be dead, and the later map may be at a node that is no seed.
+
+## A survivor whose machine was ahead of its log never led
+
+**How it showed.** Looping that test on crowded cores, to reproduce the failure above. In 8 of 320 cases both vouches were taken, the shard got no leader, and `status` asked for nothing more.
+
+**Cause.** The move had no part in it. A follower applies what the other two have committed before its own fsync, so a power cut can leave its machine's checkpoint ahead of its log. Such a copy must not lead, and as a rule a peer's log fills the gap.
+Here one peer was empty and the other away. A vouch moved the log's base up to the machine only for a copy that knew it had lost data, and this one had lost nothing that it had promised. The shard stayed down until the absent node returned.
+
+**Fix.** Any copy whose machine is ahead of all the logs that answer moves its base. That outranks the absent copy's log, which may have more. So a plain vouch is kept until a peer has acted on its own, which for an empty disk takes `--accept-loss`.
+The operator's commands are the same whether or not the machine is ahead, and in either order.
+
+**Not chosen.** Moving the base at the survivor's plain vouch: a truthful vouch would then lose what the absent node brings back. Calling the survivor lossy: the operator would be told that a whole disk had lost data.
+
+**Tests.** `TestAVouchBringsBackASurvivorWhoseMachineIsAheadOfItsLog` and `TestAMachineThatIsAheadOfItsLogOutlivesBothOtherDisks` hold one fsync back in the simulation, and each failed for all 40 seeds.
+`TestAVouchForAMachineThatIsAheadOfItsLogGivesUpNothingThatTheAbsentCopyHas` guards against the first of the two other fixes.

@@ -81,9 +81,15 @@ func TestForgetfulDiskDoesNotVote(t *testing.T) {
 			forgetful.disk = old
 			c.start(forgetful)
 			c.refuses(forgetful, ignorant)
-			if err := forgetful.readiness(); err == nil || !strings.Contains(err.Error(), leader.name) {
-				t.Errorf("readiness is %v, want it to name %s", err, leader.name)
-			}
+			// Until its first poll is answered, it gives that as its reason.
+			c.eventually(func() error {
+				if err := forgetful.readiness(); err == nil {
+					t.Fatal("it is ready")
+				} else if !strings.Contains(err.Error(), leader.name) {
+					return fmt.Errorf("readiness does not name %s: %w", leader.name, err)
+				}
+				return nil
+			})
 			c.start(leader)
 			c.write(5)
 			c.verify()

@@ -99,7 +99,9 @@ func (g *Group) waitsForPeers() bool {
 // mayOverrule reports whether a vouch can be acted on now.
 func (g *Group) mayOverrule(acceptLoss bool) bool {
 	a := g.audience()
-	losesData := g.state.Lossy && !a.whole
+	// A machine that has outlived the logs shows that a peer has lost data. To go on from it gives up what else that peer had, as that peer's vouch does.
+	peerLosesData := g.outlivesLogs(a) && !g.hearsLaterEra(a)
+	losesData := (g.state.Lossy || peerLosesData) && !a.whole
 	if !a.majority || !g.apply.tried || losesData && !acceptLoss || g.absentHolder(a.present) != 0 {
 		return false
 	}
@@ -111,6 +113,20 @@ func (g *Group) mayOverrule(acceptLoss bool) bool {
 		}
 	}
 	return true
+}
+
+// outlivesLogs reports whether the machine holds entries that no log here has. That needs no damage to its own log,
+// as a follower applies what the others have committed before its own fsync.
+func (g *Group) outlivesLogs(a audience) bool { return g.apply.index > g.bestIndex(a) && !a.led }
+
+// hearsLaterEra reports whether a peer has acted on a vouch since the copy's history ends.
+func (g *Group) hearsLaterEra(a audience) bool {
+	for _, t := range a.present {
+		if era(t.term) > g.era() {
+			return true
+		}
+	}
+	return false
 }
 
 func (g *Group) bestIndex(a audience) uint64 {
@@ -138,7 +154,7 @@ func (g *Group) beginEra() {
 	term = nextEra(term+1, g.node.config.now())
 	g.state.Term, g.state.Vote = term, 0
 	// If every log has lost entries that the machine holds, their indexes must not be given out again.
-	if g.state.Lossy && g.apply.index > g.bestIndex(a) && !a.led {
+	if g.outlivesLogs(a) {
 		g.state.Base, g.state.BaseTerm, g.state.Commit = g.apply.index, term, g.apply.index
 	}
 	g.save()
