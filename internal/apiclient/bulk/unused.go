@@ -62,7 +62,7 @@ func (s *Sheet) checkUnusedColumns() error {
 		switch {
 		case slices.Contains(used, i):
 			continue
-		case (s.mostly(i, isDate) || dayHeading.MatchString(plain(heading)) && s.mostly(i, mayBeDay) || s.headedAsTime(i)) && (!s.columns.has("at") || !afterwards.MatchString(plain(heading)) || ofTrouble.MatchString(plain(heading))):
+		case s.mayDateTicket(i):
 			field, holds = "at", "dates, and may say when a ticket was written"
 		case s.mostly(i, isZone) || zoneHeading.MatchString(plain(heading)):
 			field, holds = "tz", "time zones, and may give that of a ticket's times"
@@ -101,6 +101,14 @@ func (s *Sheet) checkUnusedColumns() error {
 		return fmt.Errorf(`the ids in %q would override %q: keep them with --column %q, or pass over them with --column "participant="`, ids, s.named["name"], "participant="+ids)
 	}
 	return nil
+}
+
+// mayDateTicket reports whether a column has dates that may be the ticket's. Beside one that is, those of what came afterwards are harmless.
+func (s *Sheet) mayDateTicket(i int) bool {
+	heading := plain(s.header[i])
+	hasDates := s.mostly(i, isDate) || dayHeading.MatchString(heading) && s.mostly(i, mayBeDay) || s.headedAsTime(i)
+	harmless := s.columns.has("at") && afterwards.MatchString(heading) && !ofTrouble.MatchString(heading)
+	return hasDates && !harmless
 }
 
 // unlessChosen refuses a column that may hold a field, if the user has not said which one does.
@@ -237,7 +245,15 @@ func (s *Sheet) mostly(column int, is func(string) bool) bool {
 
 // isDate passes over plain numbers of Unix seconds or days, as ids look the same.
 func isDate(cell string) bool {
-	return anyDate.MatchString(cell) || len(cell) <= longestDate && innerDate.MatchString(cell) || anyDay.MatchString(cell) && len(cell) <= len("Wednesday 30 September 10:00 PM") || isTime(cell) && strings.Trim(cell, "0123456789.,") != ""
+	// The limits on length keep out prose that only mentions a day.
+	switch {
+	case anyDate.MatchString(cell), len(cell) <= longestDate && innerDate.MatchString(cell):
+		return true
+	case len(cell) <= len("Wednesday 30 September 10:00 PM") && anyDay.MatchString(cell):
+		return true
+	}
+	plainNumber := strings.Trim(cell, "0123456789.,") == ""
+	return !plainNumber && isTime(cell)
 }
 
 // mayBeDay is for a column whose heading says so. "Tag" is also an English one.
@@ -250,6 +266,7 @@ func isTime(cell string) bool {
 
 func isZone(cell string) bool {
 	_, err := time.LoadLocation(cell)
-	return err == nil && strings.Contains(cell, "/") || anyOffset.MatchString(cell) || bareZone.FindString(cell) == cell ||
-		(namedZone.MatchString(cell) || strings.HasSuffix(cell, " Standard Time")) && len(cell) <= len("Central European Standard Time")
+	iana, short := err == nil && strings.Contains(cell, "/"), anyOffset.MatchString(cell) || bareZone.FindString(cell) == cell
+	inWords := len(cell) <= len("Central European Standard Time") && (namedZone.MatchString(cell) || strings.HasSuffix(cell, " Standard Time"))
+	return iana || short || inWords
 }

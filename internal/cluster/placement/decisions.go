@@ -69,7 +69,10 @@ func (m *Map) undoesDecision(next *Map, now int64) bool {
 			carriesOn := node.State == Draining && next.NodeAt(d.Addr).State == Removing && !d.Spared
 			return *node != *next.NodeAt(d.Addr) && !carriesOn
 		}
-		return d.Settings.Retention != 0 && is.Retention != was.Retention || d.Settings.Lateness != 0 && is.Lateness != was.Lateness ||
-			d.Settings.LaneSize != 0 && is.LaneSize != was.LaneSize
+		// A decision covers only the settings that it gave.
+		retention := d.Settings.Retention != 0 && is.Retention != was.Retention
+		lateness := d.Settings.Lateness != 0 && is.Lateness != was.Lateness
+		laneSize := d.Settings.LaneSize != 0 && is.LaneSize != was.LaneSize
+		return retention || lateness || laneSize
 	})
 }

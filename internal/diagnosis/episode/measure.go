@@ -399,8 +399,12 @@ func (v *viewing) findDoubt(from *Sender) {
 		})
 		unheard := !from.ReportedOn(clock.Instant(opening[len(opening)-1].span.To))
 		silent := slices.ContainsFunc(run, func(b sample) bool { return b.Dark() }) && !slices.ContainsFunc(opening, func(b sample) bool { return b.Loss() != symptom.Fine })
-		if quiet && !proven && unheard || silent && heldByHearsay(run) && from.failing(v.Stream).Overlap(span) == 0 ||
-			(silent || quiet && !proven) && from.maySwitchOff(v.Stream, span, span.From < v.reach.From+keyFrameMs+LullMs) {
+		// A pause looks the same. It stays in doubt if the sender is not heard, if only hearsay holds it, or if they may just have switched off.
+		mayBePause := quiet && !proven
+		switch {
+		case mayBePause && unheard,
+			silent && heldByHearsay(run) && from.failing(v.Stream).Overlap(span) == 0,
+			(silent || mayBePause) && from.maySwitchOff(v.Stream, span, span.From < v.reach.From+keyFrameMs+LullMs):
 			doubtful = append(doubtful, span)
 		}
 	})

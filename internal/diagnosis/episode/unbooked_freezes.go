@@ -141,7 +141,10 @@ func (all frameRates) falter(span clock.Span) bool {
 		if caughtUp || s.lateSpeech || s.jitter >= usualJitter+jitterMs && stat.Percent(stat.Distance(s.fps, best), best) >= leastUnmadePercent {
 			held = note(held)
 		}
-		if s.broken && i > 0 && all[i-1].broken || len(low) >= stutterDips || len(held) >= Several || caughtUp && (len(held) > 1 || all[i-1].hurtSpeech || stat.Percent(all[i-1].fps, best) <= backoffPercent) {
+		// One catching up can be chance. It counts if frames were held before, or the report before it was hurt.
+		caughtUpAfterHarm := caughtUp && (len(held) > 1 || all[i-1].hurtSpeech || stat.Percent(all[i-1].fps, best) <= backoffPercent)
+		brokenTwice, often := s.broken && i > 0 && all[i-1].broken, len(low) >= stutterDips || len(held) >= Several
+		if brokenTwice || often || caughtUpAfterHarm {
 			return true
 		}
 	}

@@ -23,9 +23,12 @@ type Filter struct {
 
 // Takes reports whether an incident belongs on the page, or a later one.
 func (f *Filter) Takes(i *Incident) bool {
-	return i.Span().Overlaps(f.Span) && (f.After == nil || Newest(*f.After, *i) < 0) &&
-		(f.Side == "" || i.Side == f.Side) && (f.Room == "" || i.Room == f.Room) && (f.ID == "" || i.ID == f.ID) &&
-		(f.Relay == "" || i.Side == verdict.Relay && i.Culprit == f.Relay) && (!f.Open || i.End == 0)
+	// A field that is left empty asks for nothing.
+	ofSide, ofRoom, ofID := f.Side == "" || i.Side == f.Side, f.Room == "" || i.Room == f.Room, f.ID == "" || i.ID == f.ID
+	ofRelay := f.Relay == "" || i.Side == verdict.Relay && i.Culprit == f.Relay
+	matches := ofSide && ofRoom && ofID && ofRelay
+	inTime := i.Span().Overlaps(f.Span) && (!f.Open || i.End == 0)
+	return matches && inTime && (f.After == nil || Newest(*f.After, *i) < 0)
 }
 
 // Page sorts what several parts have found, and keeps the first.

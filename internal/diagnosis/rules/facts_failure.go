@@ -216,7 +216,12 @@ func otherRoomsKeptSome(f *facts) bool {
 // otherRoomsWentDark: most of those that were hit got nothing, in an episode so long that it would have shown that too.
 func otherRoomsWentDark(f *facts) bool {
 	rooms := f.blamedRooms()
-	return restsOnOtherRooms(f) && 2*rooms.Dark > rooms.RoomsHit && (f.CoreSpan().Length() >= lingersMs || mostPacketsCame(f) && f.CoreSpan().Length() > unseenOutageMs) && (f.HarmPercent < wholePercent || viewerQueued(f)) && (f.Lossy || f.Speech)
+	if !restsOnOtherRooms(f) || 2*rooms.Dark <= rooms.RoomsHit {
+		return false
+	}
+	length := f.CoreSpan().Length()
+	wouldShow := length >= lingersMs || mostPacketsCame(f) && length > unseenOutageMs
+	return wouldShow && (f.HarmPercent < wholePercent || viewerQueued(f)) && (f.Lossy || f.Speech)
 }
 
 // outlastsFailure: the episode went on after the blamed relay's other rooms were back.

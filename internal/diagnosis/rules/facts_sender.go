@@ -496,5 +496,7 @@ func sendersFaultCameAfterTheSpan(f *facts) bool {
 		return false
 	}
 	s := f.StatsOf(f.search.Senders[f.From], asked)
-	return s.Clean(0) && s.AnsweredPromptly && !s.FramesFell && !s.LimitedByCPU && !s.BackedOff && !s.CutOff && !s.OutOfTouch && (f.sender.FramesFell || senderLostPackets(f))
+	lineWell := s.Clean(0) && s.AnsweredPromptly && !s.CutOff && !s.OutOfTouch
+	encoderWell := !s.FramesFell && !s.LimitedByCPU && !s.BackedOff
+	return lineWell && encoderWell && (f.sender.FramesFell || senderLostPackets(f))
 }

@@ -94,7 +94,12 @@ func relayNeverPaused(f *facts) bool {
 // senderMayHaveStalled: the sender's client does not say what it heard, and shows no answer from its relay. It lost nothing, and made its frames.
 func senderMayHaveStalled(f *facts) bool {
 	s := &f.sender
-	return f.hearing(f.From) == unknown && senderClean(f) && f.Speech && !f.Lossy && !oneTrackStopped(f) && !senderAnswered(f) && !s.Vague && !s.TimerLate && !s.Hung && !s.Slept
+	if f.hearing(f.From) != unknown || !senderClean(f) {
+		return false
+	}
+	// A stall stops every track and loses nothing. A device that stood still would do the same, and say so.
+	speechHeld, stoodStill := f.Speech && !f.Lossy, s.Vague || s.TimerLate || s.Hung || s.Slept
+	return speechHeld && !oneTrackStopped(f) && !senderAnswered(f) && !stoodStill
 }
 
 // peersHeardRelay: others on the sender's relay heard from it in reports in which no media came.

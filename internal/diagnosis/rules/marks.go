@@ -7,34 +7,6 @@ import (
 
 // The marks that take more than a line to read from the reports. suspects.go says whose each is.
 
-// clearedWithoutAccount is whether the room clears a sender whose own account is missing. It can never accuse them.
-func clearedWithoutAccount(f *facts) truth {
-	ownWay, lostOthers := viewersOwnWayFailed(f), lostOtherSenders(f)
-	var open bool
-	switch {
-	case restsOnOtherRooms(f):
-		fits := !someRoomsSpared(f) && (sendersLostTogether(f) || !unfinished(f) && !onlySenderMayHaveStopped(f))
-		open = everybodyHit(f) && !lostOthers && !fits || senderAwaited(f) && (ownTicket(f) ||
-			senderUnplaced(f) && nobodyGotItWhole(f) && someRoomsSpared(f) || !lostOthers && blamesSendersRelay(f) && !blamedRelayFitsClosely(f) ||
-			!lostOthers && !ownWay && !blamesSendersRelay(f) && nobodyGotItWhole(f) && fewHit(f))
-	case blamesBelowSender(f) && !lostOthers && (justBegun(f) || nobodyGotItWhole(f) && !viewerQueued(f)), blamesOneStream(f) && unfinished(f):
-		open = true
-	case !senderAwaited(f):
-	case blamesRelay(f):
-		unwitnessed := nobodyGotItWhole(f) && (senderUnplaced(f) || !lostOthers) || (senderUnplaced(f) || justBegun(f) && !lostOthers) && fewHit(f) ||
-			!senderAtSameRelay(f) && seenOnOneRelayOnly(f) && !lostBlamelessSender(f)
-		onHealthyRelay := blamesSendersRelay(f) && everybodyHit(f) && !lostOthers && blamedRelayServedOtherRooms(f)
-		open = onHealthyRelay || ownTicket(f) || restsOnSendersLost(f) || onlyPictureFroze(f) && !lostOthers || unwitnessed && !ownWay
-	case !viewerQueued(f) && nobodyGotItWhole(f) && !lostBlamelessSender(f), !ownWay && (gotOtherSenders(f) || hasPeers(f) && noPeerGotItWhole(f)):
-		open = true
-	case !lostOthers:
-		unscathed := !ownWay && (littleLostOnTheWay(f) || onlyPictureFroze(f))
-		sharesQueue := viewerQueued(f) && !hasPeers(f) && (senderAtSameRelay(f) || senderUnplaced(f))
-		open = unscathed || sharesQueue || !lostForLong(f) && (maybeSwitchedOff(f) || besideDoubtfulSilence(f))
-	}
-	return given(!open, true)
-}
-
 // senderFaredApartFromPeers: the sender's trouble differs from that of the others on their relay, in its kind or in its time.
 func senderFaredApartFromPeers(f *facts) bool {
 	switch {
@@ -81,9 +53,15 @@ func senderMayHaveStoodStill(f *facts) bool {
 	if s.Slept || senderLostPackets(f) {
 		return s.Slept
 	}
-	return s.Hung && !senderClean(f) && !s.Queued() && !senderUnanswered(f) ||
-		s.TimerLate && (senderCountsNoFrames(f) || blamesUplink(f) && senderQueuedAlone(f)) ||
-		s.Vague && blamesUplink(f) && senderMadeFewFramesUnlimited(f)
+	switch {
+	// It hung, and shows no sign of a bad line.
+	case s.Hung && !senderClean(f) && !s.Queued() && !senderUnanswered(f):
+		return true
+	// It ran late, which can pass for a queue.
+	case s.TimerLate && (senderCountsNoFrames(f) || blamesUplink(f) && senderQueuedAlone(f)):
+		return true
+	}
+	return s.Vague && blamesUplink(f) && senderMadeFewFramesUnlimited(f)
 }
 
 // mayHaveSaidNothing: a relay need not forward a pause, and neither the sender's count of packets nor a loss shows that this was none.
@@ -232,7 +210,7 @@ func lostMoreThanTheSender(f *facts) bool {
 	switch {
 	case senderClean(f) && lostMoreThanWitnesses(f) && !senderStarved(f), senderLostLittleEarly(f):
 		return true
-	case lostTwiceTheSender(f) && (viewerQueued(f) && (!senderQueued(f) || senderOnOtherRelay(f)) || senderOnOtherRelay(f) && f.seenFailing(f.Link.Relay) || senderRecoveredEarly(f) && !capShows(f)):
+	case lostTwiceTheSender(f) && restHasAnotherCause(f):
 		return true
 	case !lostOtherSenders(f) && blackout(f) && senderLostUnderHalf(f):
 		return true
@@ -241,6 +219,15 @@ func lostMoreThanTheSender(f *facts) bool {
 	}
 	answered := nearlyAllLost(f) && !f.LossFirst && senderLostUnderHalf(f) && senderAnsweredAsUsual(f)
 	return !severalHit(f) && !capShows(f) && (answered || f.Outage && lossEndedEarly(f))
+}
+
+// restHasAnotherCause: what the sender did not lose fits a queue of the viewer's, a later relay, or a fault that outlasted the sender's.
+func restHasAnotherCause(f *facts) bool {
+	if viewersQueue := viewerQueued(f) && (!senderQueued(f) || senderOnOtherRelay(f)); viewersQueue {
+		return true
+	}
+	laterRelay := senderOnOtherRelay(f) && f.seenFailing(f.Link.Relay)
+	return laterRelay || senderRecoveredEarly(f) && !capShows(f)
 }
 
 // queueIsTheViewers: others who depend on the accused did not wait as the viewer did, or the accused is not on the way of the viewer's checks.

@@ -61,8 +61,11 @@ func (fromViewer) inTransit(f *facts) bool {
 	pictureShort := func(kind report.Kind) bool {
 		return f.Dark[kind] && !s.Stopped[kind] || f.Short[kind] && !s.Dipped[kind]
 	}
-	return stuttered || f.Lossy || f.Jittery && !s.FramesFell || speechShort ||
-		s.Reported && !s.FramesCollapsed && (pictureShort(report.Video) || pictureShort(report.Screen))
+	uneven, wasSent := f.Jittery && !s.FramesFell, s.Reported && !s.FramesCollapsed
+	if stuttered || f.Lossy || uneven || speechShort {
+		return true
+	}
+	return wasSent && (pictureShort(report.Video) || pictureShort(report.Screen))
 }
 
 func (fromViewer) shares(f *facts, other *episode.Episode) bool { return other.Viewer == f.Viewer }

@@ -81,8 +81,9 @@ func (q *StaysQuestion) Stay(room string, lane Lane, slot uint32) (Stay, bool) {
 	if s.Member.Open {
 		end += StayLookBack // its reports may be on their way, or it never sent any
 	}
-	return s, q.Fits(s.Member.Participant, s.Member.Name) && (q.Expired || s.Member.To >= lane.Expired()) &&
-		s.Member.From < q.Span.To && end > q.Span.From && (q.After == nil || q.After.Compare(s.Key()) < 0)
+	kept, inSpan := q.Expired || s.Member.To >= lane.Expired(), s.Member.From < q.Span.To && end > q.Span.From
+	afterLastPage := q.After == nil || q.After.Compare(s.Key()) < 0
+	return s, q.Fits(s.Member.Participant, s.Member.Name) && kept && inSpan && afterLastPage
 }
 
 // Fits reports whether the question may mean this person.

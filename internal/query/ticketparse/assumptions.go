@@ -52,7 +52,10 @@ func (m *message) mayGiveDay(o *option) string {
 	unexplained := func(i int) bool { return !m.ofPlainComplaint(i, true) && !m.measures(i) && !m.tokens[i].is(figure) }
 	// In another language, a short word before the time is often a weekday's.
 	lead := m.phraseStart(o.first, func(t *token) bool { return t.is(at) }) - 1
-	if t := m.token(lead); (m.foreign || !m.namesTrouble) && t.text != "" && !t.used && (t.dotted || t.pause >= comma) && !t.is(trouble, media, at, greeting) && (len(t.text) <= 3 || t.unknown()) {
+	t, mayBeForeign := m.token(lead), m.foreign || !m.namesTrouble
+	unread := t.text != "" && !t.used && !t.is(trouble, media, at, greeting)
+	setOff, shortOrStrange := t.dotted || t.pause >= comma, len(t.text) <= 3 || t.unknown()
+	if mayBeForeign && unread && setOff && shortOrStrange {
 		return t.text
 	}
 	if word := m.firstWord(extent{o.end, m.clauseOf(o.extent).end}, unexplained); word != "" && o.shifted == 0 {

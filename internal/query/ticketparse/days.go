@@ -148,9 +148,12 @@ func (m *message) writtenDateAt(i int) *day {
 		if m.next(end).is(of) {
 			end++
 		}
-		// In "12 May Chen", May is a person.
-		if !m.token(end).is(month) || !joins(end) || m.token(end).is(alsoName) && m.next(end+1).unknown() && capital(m.next(end+1).text) && end == i+1 && m.token(end).key != "jan" ||
-			m.token(end).text == "may" && m.next(end+1).is(grammar) && !m.next(end+1).is(at) {
+		t, follows := m.token(end), m.next(end+1)
+		// In "12 May Chen", May is a person, and in "12 may be" a verb.
+		beforeSurname := follows.unknown() && capital(follows.text)
+		isPerson := t.is(alsoName) && t.key != "jan" && beforeSurname && end == i+1
+		isVerb := t.text == "may" && follows.is(grammar) && !follows.is(at)
+		if !t.is(month) || !joins(end) || isPerson || isVerb {
 			return nil
 		}
 		d, end = date{0, m.token(end).meaning[month], n}, end+1
@@ -170,7 +173,10 @@ func (m *message) writtenDateAt(i int) *day {
 		end++
 	}
 	// Other numbers cannot be one of this service's years, and may be rooms.
-	if t := m.token(end); isNumber(t.text) && !t.used && t.pause <= comma && (len(t.text) == 4 && t.text >= "2020" && t.text < "2050" || len(t.text) == 2 && t.piece) && !m.next(end+1).is(oclock) {
+	t := m.token(end)
+	attached := isNumber(t.text) && !t.used && t.pause <= comma
+	whole, short := len(t.text) == 4 && t.text >= "2020" && t.text < "2050", len(t.text) == 2 && t.piece
+	if attached && (whole || short) && !m.next(end+1).is(oclock) {
 		d.year, end = fullYear(t.text), end+1
 	}
 	return dated(extent{i, end}, d)
@@ -292,7 +298,13 @@ func (m *message) dayOfMonthAt(i int) *day {
 		lead = m.prev(i - 1)
 	}
 	introduced := lead.is(on, weekday) || lead.is(of) && marked
-	if !ok || n < 1 || n > 31 || (follows.is(timeWord, unit, figure, event) || follows.key == "one") && !lead.is(weekday) || !introduced && (!marked || !isNumber(m.tokens[i].text) && m.prev(i).key != "the") {
+	if !ok || n < 1 || n > 31 {
+		return nil
+	}
+	// "On 3 calls" counts something. With no word to introduce it, only "3rd" or "the third" is a day.
+	counts := (follows.is(timeWord, unit, figure, event) || follows.key == "one") && !lead.is(weekday)
+	standsAlone := marked && (isNumber(m.tokens[i].text) || m.prev(i).key == "the")
+	if counts || !introduced && !standsAlone {
 		return nil
 	}
 	found := dated(extent{i, end}, date{0, 0, n})

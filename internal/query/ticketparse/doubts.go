@@ -94,7 +94,13 @@ func (m *message) tellsOfOther(o *option) string {
 		}
 		for i := c.first; i < max(told, o.first); i++ {
 			t := &m.tokens[i]
-			if !t.used && i != told && (t.is(denies) && !t.is(well) || i > told && t.is(aside, errand) && !t.is(trouble) || spokenOf && (m.pastTense(i) || t.key == "noticed") && !t.is(happens, starts, plea)) {
+			if t.used || i == told {
+				continue
+			}
+			negates := t.is(denies) && !t.is(well)
+			digresses := i > told && t.is(aside, errand) && !t.is(trouble)
+			laterDeed := spokenOf && (m.pastTense(i) || t.key == "noticed") && !t.is(happens, starts, plea)
+			if negates || digresses || laterDeed {
 				return t.text
 			}
 		}
@@ -113,12 +119,21 @@ func (m *message) tellsOfOther(o *option) string {
 		return ""
 	}
 	for i := c.first; i < c.end; i++ {
-		if t := &m.tokens[i]; !m.frames(i) && (m.pastTense(i) && !t.is(starts, instance) || t.is(aside, errand) && o.shifted == 0 || t.is(again) || t.is(event, starts) && o.round()) {
+		if m.frames(i) {
+			continue
+		}
+		t := &m.tokens[i]
+		deed, digresses := m.pastTense(i) && !t.is(starts, instance), t.is(aside, errand) && o.shifted == 0
+		meetingsStart := t.is(event, starts) && o.round()
+		if deed || digresses || t.is(again) || meetingsStart {
 			return t.text
 		}
 	}
 	// "My train was at 20:50", and "Time of call: 20:47"
-	if subject := m.prev(m.phraseStart(o.first, func(t *token) bool { return t.is(at, copula, determiner) })); subject.unknown() && !subject.labels && o.shifted == 0 && m.namesTrouble && (m.hasKind(c, copula) || o.round()) || subject.is(event) && subject.labels {
+	subject := m.prev(m.phraseStart(o.first, func(t *token) bool { return t.is(at, copula, determiner) }))
+	strange, meetingsField := subject.unknown() && !subject.labels, subject.is(event) && subject.labels
+	ownsTime := o.shifted == 0 && m.namesTrouble && (m.hasKind(c, copula) || o.round())
+	if strange && ownsTime || meetingsField {
 		return subject.text
 	}
 	// "I closed the laptop. That was at 20:47."
@@ -165,14 +180,16 @@ func (m *message) qualifier(o *option) string {
 		if t.used || t.signature {
 			continue
 		}
-		near, touches := t.sentence == m.tokens[o.first].sentence, i == o.end && (t.pause <= space || t.opener == '(' && m.token(i+1).opener == ')' || i == len(m.tokens)-1 && t.opener == '(') || i == o.first-1 && m.prev(o.first) == t
+		near := t.sentence == m.tokens[o.first].sentence
+		bracketed := t.opener == '(' && (m.token(i+1).opener == ')' || i == len(m.tokens)-1)
+		justAfter, justBefore := i == o.end && (t.pause <= space || bracketed), i == o.first-1 && m.prev(o.first) == t
 		d, isLength := m.durationAt(i)
 		switch {
 		case t.is(clockTalk, correction) && t.key != "actually", t.is(daysAgo) && t.clause == m.tokens[o.first].clause, t.is(fraction) && near && !m.next(i+1).is(of, determiner):
 		case t.is(past) && near && m.prev(i).is(count):
 		// "At 20:14 most nights" and "at 20:14 at the start of the year" are of no one day.
 		case len(o.days) == 0 && t.clause == m.tokens[o.first].clause && (t.is(period) || t.is(dayPart) && strings.HasSuffix(t.key, "s")):
-		case t.is(position, later) && (near && (o.round() && !m.hasKind(m.clauseAt(i), writer) || t.clause == m.tokens[o.first].clause && i > o.first) || !near && t.is(later, stage) && m.hasKind(m.clauseAt(i), trouble)):
+		case t.is(position, later) && m.placesTime(i, o):
 		case isLength && d.length > margin && d.length < 24*time.Hour && (!m.lasting(i) || o.shifted != 0 || o.round()):
 		// "The outage was at 20:14, but mine came after"
 		case t.key == "mine" && i >= o.end && t.clause != m.tokens[o.first].clause && !m.hasKind(m.clauseAt(i), well, too, trouble, denies, plea):
@@ -180,7 +197,7 @@ func (m *message) qualifier(o *option) string {
 		case m.further && t.unknown():
 		case o.round() && fileName.MatchString(t.text) && clockInWord.MatchString(t.text):
 		case t.is(repeated) && o.round() && o.clock.minute == 0:
-		case touches && (t.key == "or" && i < o.first || t.key == "since" && m.troubleIn(m.clauseAt(i)) < 0 || t.is(into) || t.unknown() && !everyday(t.key) && (i > o.first || m.foreign || !m.namesTrouble)):
+		case (justAfter || justBefore) && m.bendsTime(i, o):
 		case len(t.text) <= 2 && (isNumber(t.text) || t.is(count)) && !isLength && (m.corrects(i) || m.token(i-2).zone || m.foreign && i == o.end+1):
 		default:
 			continue
@@ -188,6 +205,28 @@ func (m *message) qualifier(o *option) string {
 		return t.text
 	}
 	return ""
+}
+
+// placesTime reports whether a word such as "end" or "later", at token i, may put the trouble elsewhere than at the time itself.
+func (m *message) placesTime(i int, o *option) bool {
+	t, first := &m.tokens[i], &m.tokens[o.first]
+	if t.sentence != first.sentence {
+		return t.is(later, stage) && m.hasKind(m.clauseAt(i), trouble)
+	}
+	followsInClause := t.clause == first.clause && i > o.first
+	// A round time may be that of the meeting, and the word then says where in it the trouble was.
+	return followsInClause || o.round() && !m.hasKind(m.clauseAt(i), writer)
+}
+
+// bendsTime reports whether the word at token i, which stands right beside the time, may change what that means.
+func (m *message) bendsTime(i int, o *option) bool {
+	t := &m.tokens[i]
+	alternative := t.key == "or" && i < o.first
+	sinceOther := t.key == "since" && m.troubleIn(m.clauseAt(i)) < 0
+	// Before the time, a strange word counts only if the text may be in a language that we cannot read.
+	mayQualify := i > o.first || m.foreign || !m.namesTrouble
+	strange := mayQualify && t.unknown() && !everyday(t.key)
+	return alternative || sinceOther || t.is(into) || strange
 }
 
 // explains reports whether the text says what another time than the trouble's is of.
@@ -324,8 +363,9 @@ func (m *message) pointsToDay(o *option) string {
 	for i := range m.tokens {
 		t, follows := &m.tokens[i], m.next(i+1)
 		// A word that we do not know, beside the time or as a field of its own, may be a day in another language.
-		strange := t.meaning == nil && !everyday(t.key) && !m.prev(i).is(figure) && t.sentence == m.tokens[o.first].sentence &&
-			(i == o.first-1 || i == o.end && t.pause <= space || !understood && i < o.first)
+		beside := i == o.first-1 || i == o.end && t.pause <= space
+		placed := t.sentence == m.tokens[o.first].sentence && (beside || !understood && i < o.first)
+		strange := placed && t.meaning == nil && !everyday(t.key) && !m.prev(i).is(figure)
 		length, isLength := m.durationAt(i)
 		switch {
 		case t.used, t.signature:
@@ -367,8 +407,10 @@ func (m *message) otherRoom(unnamed bool) string {
 		if lead.is(determiner) {
 			lead = m.prev(i - 1)
 		}
-		if t.room && !t.is(roomLabel) && (lead.key == "not" || lead.is(roomLabel) && m.prev(i-1).key == "not" || m.clauseHas(i, mistaken) || m.token(i+1).sentence == t.sentence && m.clauseHas(i+1, mistaken)) ||
-			unnamed && t.unknown() && !t.signature && (capital(t.text) || !m.cased) && !t.owns && (m.next(i+1).is(event) || lead.key == "in" || lead.key == "during") {
+		denied := t.room && !t.is(roomLabel) && m.deniesRoom(i, lead)
+		proper := t.unknown() && !t.signature && (capital(t.text) || !m.cased)
+		standsAsRoom := !t.owns && (m.next(i+1).is(event) || lead.key == "in" || lead.key == "during")
+		if denied || unnamed && proper && standsAsRoom {
 			return t.text
 		}
 		if c := m.clauseAt(i); unnamed && i == c.first && m.isTitle(c) {
@@ -376,6 +418,13 @@ func (m *message) otherRoom(unnamed bool) string {
 		}
 	}
 	return ""
+}
+
+// deniesRoom reports whether the room at token i, after the word lead, is said not to be the one: "not 7731", "not room 7731", "7731 was wrong".
+func (m *message) deniesRoom(i int, lead *token) bool {
+	negated := lead.key == "not" || lead.is(roomLabel) && m.prev(i-1).key == "not"
+	goesOn := m.token(i+1).sentence == m.tokens[i].sentence
+	return negated || m.clauseHas(i, mistaken) || goesOn && m.clauseHas(i+1, mistaken)
 }
 
 // isTitle reports whether a clause is a field of a few capitalised words that nothing has read, as a meeting's title is in "May Chen, Design Review, 15:30".

@@ -19,16 +19,22 @@ func (m *message) fieldLabel(i int) extent {
 	}
 	head, last := &m.tokens[words.first], &m.tokens[i-1]
 	parted := t.pause == dash || t.pause == newLine && t.opener != ',' || t.opener == '|' || t.opener == ')'
+	shortLine := head.pause >= stop && !last.dotted && !last.asks && words.end-words.first <= longestNounPhrase
 	switch {
 	case t.pause == colon, last.labels:
 	case t.pause >= stop && last.asks && head.is(whoWord) && !m.hasKind(words, writer):
-	// Without a colon, the words may as well be a last remark, or a sign-off in any language.
-	case parted && head.pause >= stop && !last.dotted && !last.asks && words.end-words.first <= longestNounPhrase &&
-		(head.is(whoWord) || last.key == "by" || m.hasKind(words, relation, presenter, office)) && !m.hasKind(words, writer, signOff, trouble, retracts):
+		// Without a colon, the words may as well be a last remark, or a sign-off in any language.
+	case parted && shortLine && m.namesRole(words):
 	default:
 		return extent{}
 	}
 	return words
+}
+
+// namesRole reports whether some words say what part a person had, and cannot be the writer's last remark.
+func (m *message) namesRole(words extent) bool {
+	role := m.tokens[words.first].is(whoWord) || m.tokens[words.end-1].key == "by" || m.hasKind(words, relation, presenter, office)
+	return role && !m.hasKind(words, writer, signOff, trouble, retracts)
 }
 
 // labelsOther reports whether the name at token i is the value of a field that is not known to hold the complainant.

@@ -255,7 +255,12 @@ func (m *message) looksLikeTime(e extent, c clockTime) bool {
 	if c.full && (lead.is(to, after, before, from) || lead.key == "since" || lead.key == "by") {
 		return false
 	}
-	return ends && !m.token(e.end).piece && (dated && len(m.token(e.first).text) == 4 && m.token(e.first).text[0] == '0' || lead.is(at, after, before) || m.token(e.first).opener == '@' || lead.is(from) && e.end > c.end || dated && !c.full && lead.is(daysAgo, dayPart))
+	// A bare number needs one sign of a time: "0815 yesterday", "at 8", "from 8 on", or "yesterday 8".
+	first := m.token(e.first)
+	military := dated && len(first.text) == 4 && first.text[0] == '0'
+	introduced := lead.is(at, after, before) || first.opener == '@' || lead.is(from) && e.end > c.end
+	afterDay := dated && !c.full && lead.is(daysAgo, dayPart)
+	return ends && !m.token(e.end).piece && (military || introduced || afterDay)
 }
 
 // shiftAt reads "20 minutes later", "half an hour into" and "after ten minutes".

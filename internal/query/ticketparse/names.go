@@ -128,8 +128,12 @@ func (m *message) nameLike(i int, goesOn bool) bool {
 			return true
 		}
 		// "Will you" and "May I" ask.
-		return t.owns || capital(t.text) && (!follows.is(grammar, writer) || follows.is(says, reports, here, conjunction, in) || follows.key == "was" || follows.key == "is") ||
-			follows.unknown() && small(follows.text) && (t.pause > space || m.prev(i).is(label, forWord, from, of, intro, signOff) || m.prev(i).key == "as")
+		subject := follows.is(says, reports, here, conjunction, in) || follows.key == "was" || follows.key == "is"
+		asks := follows.is(grammar, writer) && !subject
+		// In "from will kowalski", only its place and the surname show a name.
+		placed := t.pause > space || m.prev(i).is(label, forWord, from, of, intro, signOff) || m.prev(i).key == "as"
+		beforeSurname := follows.unknown() && small(follows.text)
+		return t.owns || capital(t.text) && !asks || placed && beforeSurname
 	}
 	// "Anna Best" is not Anna Kowalska.
 	return goesOn && properCase(t.text) && !m.titled && len(t.text) > 1 && capital(m.token(i-1).text) && !strings.Contains(t.text, " ") &&
@@ -148,8 +152,7 @@ func (m *message) phrases() (found []phrase, v voice) {
 			told, end = min(told, i), i+1
 		}
 		capitals = capitals || capital(t.text) && t.unknown()
-		v.firstPerson = v.firstPerson || t.is(writer, suffers) && !t.signature && !t.used && !t.is(idLabel) && t.text != "US" && !m.prev(i).is(footer) && !t.dotted ||
-			t.is(suffers) || t.key == "me" && !t.signature || i == 0 && t.is(loses) // "Couldn't hear"
+		v.firstPerson = v.firstPerson || m.inFirstPerson(i)
 	}
 	// An agent's "was it us or him?" has no writer who may be the complainant.
 	if scene.pronouns && !m.token(0).is(loses) && !slices.ContainsFunc(m.tokens, func(t token) bool { return t.is(suffers) || t.is(writer) && t.key != "us" && t.key != "our" }) {
@@ -196,6 +199,16 @@ func (m *message) phrases() (found []phrase, v voice) {
 		found, i, signs = append(found, p), e.end-1, signs || p.standing == signed || p.standing == trailing
 	}
 	return found, v
+}
+
+// inFirstPerson reports whether the writer speaks of themselves at token i.
+func (m *message) inFirstPerson(i int) bool {
+	t := &m.tokens[i]
+	// "US", an initial and "Sent from my phone" only look so.
+	otherWord := t.is(idLabel) || t.text == "US" || m.prev(i).is(footer) || t.dotted
+	pronoun := t.key == "me" || t.is(writer) && !t.used && !otherWord
+	leftOut := i == 0 && t.is(loses) // "Couldn't hear"
+	return pronoun && !t.signature || t.is(suffers) || leftOut
 }
 
 // speaksOfWriter reports whether a name's sentence goes on to the writer's own trouble, with no colon or quotation mark between: "Mark says I froze".
@@ -252,6 +265,32 @@ func (m *message) standingOf(e extent, told, end int, v voice) standing {
 	// How the clause goes on tells "Priya says it froze" from "Priya says hers was fine" and "Priya lost it too".
 	excused := m.clauseHas(e.end, too) && follows.text != "" || m.clauseHas(e.end, aside) && !m.clauseHas(e.end, trouble) && follows.is(says, reports)
 	contacted := lead.is(contact) && !owns
+	full, complete := e.end > e.first+1, closes || follows.is(again)
+	// "My name is" always introduces. Words as short as "I'm" do so only before the trouble is told, and if the phrase ends with the name or says where from.
+	introduces := func() bool {
+		if len(lead.key) > 3 && lead.key != "it is" {
+			return true
+		}
+		goesOn := follows.is(from) || follows.is(conjunction) && !m.nameLike(e.end+1, false)
+		return first < told && (complete || lead.is(writer) && full && goesOn)
+	}
+	// "Anna here"
+	announced := func() bool {
+		wholeLine := (full || t.is(alsoName)) && m.next(e.end+1).text == ""
+		return follows.is(here) && opens && (proper || wholeLine)
+	}
+	// "It's Anna again", and "Anna speaking."
+	opensCall := func() bool {
+		speaking := (follows.key == "speaking" || follows.key == "writing") && m.token(e.end+1).pause >= stop
+		return lead.owns && lead.key == "it" && complete || opens && !small(t.text) && speaking
+	}
+	// "A ticket for Anna", but not "I asked for Anna" or "the same for Anna"
+	onBehalf := func() bool {
+		forThem := lead.is(forWord) || lead.key == "on" && m.prev(first-1).is(trouble)
+		notWriters := !v.firstPerson || !v.suffered && full && first < told
+		aside := m.token(first-2).is(errand, too) || m.token(first-2).key == "as"
+		return forThem && notWriters && !aside
+	}
 	switch {
 	case isNumber(t.text) && e.end == e.first+1 && !lead.is(label) && (!opens || !closes):
 		return bystander
@@ -282,8 +321,7 @@ func (m *message) standingOf(e extent, told, end int, v voice) standing {
 		return bystander
 	case before.is(signOff) && first > told && proper && (closes || follows.is(from)):
 		return signed
-	case lead.is(intro) && proper && !owns && (len(lead.key) > 3 && lead.key != "it is" || (closes || follows.is(again) || lead.is(writer) && e.end > e.first+1 && (follows.is(from) || follows.is(conjunction) && !m.nameLike(e.end+1, false))) && first < told), follows.is(here) && opens && (proper || (e.end > e.first+1 || t.is(alsoName)) && m.next(e.end+1).text == ""),
-		first < told && (lead.owns && lead.key == "it" && (closes || follows.is(again)) || opens && !small(t.text) && (follows.key == "speaking" || follows.key == "writing") && m.token(e.end+1).pause >= stop):
+	case lead.is(intro) && proper && !owns && introduces(), announced(), first < told && opensCall():
 		return introduced
 	case t.signature && !before.signature && closes:
 		return signed
@@ -312,7 +350,7 @@ func (m *message) standingOf(e extent, told, end int, v voice) standing {
 	// "Room 7731 (Mark Jensen)" may name its host.
 	case t.opener == '(' && before.used && !hasDigit(t.text):
 		return inProse
-	case opens && closes, (lead.is(forWord) || lead.key == "on" && m.prev(first-1).is(trouble)) && closes && (!v.firstPerson || !v.suffered && e.end > e.first+1 && first < told) && !m.token(first-2).is(errand) && !m.token(first-2).is(too) && m.token(first-2).key != "as", before.is(relation) && closes:
+	case closes && (opens || onBehalf() || before.is(relation)):
 		return alone
 	// "Tom Lee did not freeze", and "everyone except Tom Lee"
 	case !hasDigit(t.text) && !owns && (m.clauseHas(e.end, denies) && !m.clauseHas(e.end, well) || lead.unknown() && m.cased && !m.foreign):

@@ -186,8 +186,12 @@ func (s *scene) hearsay(i int) bool {
 		return !s.struck && s.clauseHas(i, trouble)
 	}
 	// The trouble is told in quotation marks, after words that lead up to them.
-	return !s.struck && i > 0 && t.opener != '\'' && t.opener != '‘' && quotes(t.opener) && s.token(i-1).labels && !s.token(i-1).is(roomLabel, event, label, frame) &&
-		s.clauseHas(i, trouble) && !slices.ContainsFunc(s.tokens[max(0, i-longestClause):i], plainTrouble)
+	quoted := i > 0 && quotes(t.opener) && t.opener != '\'' && t.opener != '‘'
+	ledUpTo := s.token(i-1).labels && !s.token(i-1).is(roomLabel, event, label, frame)
+	if s.struck || !quoted || !ledUpTo {
+		return false
+	}
+	return s.clauseHas(i, trouble) && !slices.ContainsFunc(s.tokens[max(0, i-longestClause):i], plainTrouble)
 }
 
 // Words for what may be in a meeting under a name of its own, in the singular.
@@ -229,7 +233,9 @@ func (s *scene) somebody(i int) bool {
 	lower := t.unknown() && (small(t.text) || !s.cased) && !s.foreign
 	// Only people lose the picture, or cannot hear.
 	role := t.is(presenter) && !t.is(grammar) && lead.is(determiner) && lead.is(writer, third)
-	if follows.is(loses) && follows.is(trouble, fails) && (lower && (s.cased || lead.is(determiner)) || t.key == "team" || role || t.unknown() && lead.is(determiner)) {
+	common := lower && (s.cased || lead.is(determiner))
+	noun := common || t.key == "team" || t.unknown() && lead.is(determiner)
+	if follows.is(loses) && follows.is(trouble, fails) && (noun || role) {
 		return true
 	}
 	// "For our CEO", and "the VP's screen"
@@ -237,8 +243,10 @@ func (s *scene) somebody(i int) bool {
 		return true
 	}
 	// Any noun may be a person: "my apprentice", "a delegate says".
-	strange := lower && !follows.is(event, media) && (lead.is(determiner) && lead.is(writer, third) && s.prev(i-1).key != "on" || lead.is(article, determiner) && follows.is(says, reports, loses)) ||
-		lower && t.owns && follows.is(media) && !lead.unknown()
+	somebodys := lead.is(determiner) && lead.is(writer, third) && s.prev(i-1).key != "on"
+	speaks := lead.is(article, determiner) && follows.is(says, reports, loses)
+	ownsMedia := t.owns && follows.is(media) && !lead.unknown()
+	strange := lower && (ownsMedia || !follows.is(event, media) && (somebodys || speaks))
 	if !known && (!strange || everyday(t.key)) {
 		return false
 	}
@@ -246,8 +254,12 @@ func (s *scene) somebody(i int) bool {
 	if follows.is(event) && !t.owns && !strings.HasSuffix(t.key, "s") && lead.is(determiner, article) && s.struck {
 		return false
 	}
-	job := properCase(t.text) && s.cased && !s.foreign && (follows.text == "" || follows.is(to, of, at)) && !lead.is(determiner, article) && !lead.owns
-	named := s.nameLike(i+1, false) && (follows.text != "" && !t.owns && !s.cased || capital(s.token(i+1).text) && (follows.text != "" && !t.owns || s.token(i+1).opener == ','))
+	// "Assistant to the CEO" is a title, and in "my colleague Anna" the name stands for her.
+	titleCase, bare := properCase(t.text) && s.cased && !s.foreign, !lead.is(determiner, article) && !lead.owns
+	job := titleCase && bare && (follows.text == "" || follows.is(to, of, at))
+	adjoins := follows.text != "" && !t.owns
+	mayBeName := adjoins && !s.cased || capital(s.token(i+1).text) && (adjoins || s.token(i+1).opener == ',')
+	named := mayBeName && s.nameLike(i+1, false)
 	return !job && !named && !s.ofWriter(i)
 }
 

@@ -208,7 +208,9 @@ func linkedRooms(address string) (ids []string) {
 func (m *message) unnamedRooms() (found []roomGuess) {
 	for i := 0; i < len(m.tokens); i++ {
 		t, end := &m.tokens[i], m.digitGroups(i)
-		if t.used || t.id || t.piece || t.signature || strings.Contains(t.text, "@") || m.prev(i).is(figure, denies) || m.next(end).is(figure, unit) && hasDigit(t.text) || m.token(i+1).piece && m.token(i+1).is(unit) {
+		taken := t.used || t.id || t.piece || t.signature
+		amount := m.next(end).is(figure, unit) && hasDigit(t.text) || m.token(i+1).piece && m.token(i+1).is(unit)
+		if taken || amount || strings.Contains(t.text, "@") || m.prev(i).is(figure, denies) {
 			continue
 		}
 		add := func(id string, rank int) { found = append(found, roomGuess{id, rank, m, extent{i, end}}) }
@@ -227,9 +229,17 @@ func (m *message) unnamedRooms() (found []roomGuess) {
 		case introduced && (capital(t.text) || m.next(i+1).unknown() || t.unknown() || t.is(event)):
 			found = append(found, m.wordyRooms(i, Unlikely)...)
 		case t.meaning == nil && m.next(i+1).unknown() && m.next(i+2).is(says, reports) && !m.next(i+2).is(loses): // a person
-		case (t.pause > space || m.token(i-1).used || len(m.tokens) <= 6 || t.meaning != nil && capital(t.text) && capital(m.next(i+1).text)) && (!t.is(grammar) || t.key == "all"):
+		case m.mayOpenTitle(i):
 			found = append(found, m.wordyRooms(i, ordinary)...)
 		}
 	}
 	return found
+}
+
+// mayOpenTitle reports whether a room's title may begin at token i, although no word leads up to it.
+func (m *message) mayOpenTitle(i int) bool {
+	t := &m.tokens[i]
+	setOff := t.pause > space || m.token(i-1).used || len(m.tokens) <= 6
+	titleCase := t.meaning != nil && capital(t.text) && capital(m.next(i+1).text)
+	return (setOff || titleCase) && (!t.is(grammar) || t.key == "all")
 }

@@ -108,8 +108,8 @@ func (m *message) partsFromTrouble(o *option) string {
 			continue
 		// "It didn't freeze at 20:14"
 		case i < told && (t.key == "didnt" || t.key == "dont" || t.key == "never"), t.key == "nothing" && m.next(i+1).is(outdated):
-		// "It froze like the one at 19:20", and "the freezing was over at 20:30"
-		case told >= 0 && i > told && i < o.first && (t.is(previous) && !m.next(i+1).is(media) || m.prev(i).key == "the" && t.key == "one" || t.is(bound) && m.prev(i).is(copula)):
+			// "It froze like the one at 19:20", and "the freezing was over at 20:30"
+		case told >= 0 && i > told && i < o.first && m.turnsToOther(i):
 		case m.frames(i), !frozeElsewhere, m.hasKind(c, media, instance), m.hasRoom(c) && told >= 0:
 			continue
 		// The freeze is told in another clause, so whatever this one names has the time: "doorbell at 20:33", "my router crashed at 19:05".
@@ -122,6 +122,13 @@ func (m *message) partsFromTrouble(o *option) string {
 		return t.text
 	}
 	return ""
+}
+
+// turnsToOther reports whether the word at token i turns from the trouble to an earlier one, or to its end.
+func (m *message) turnsToOther(i int) bool {
+	t, lead := &m.tokens[i], m.prev(i)
+	earlier := t.is(previous) && !m.next(i+1).is(media) || lead.key == "the" && t.key == "one"
+	return earlier || t.is(bound) && lead.is(copula)
 }
 
 // unreadMinutes returns a word that may be the minutes of a whole hour, as in "las ocho y cuarenta". Few numbers are listed in other languages than English.

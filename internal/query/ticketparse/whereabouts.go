@@ -94,8 +94,12 @@ func (m *message) standsAsPlace(i int) bool {
 		first--
 	}
 	writesFrom := m.prev(first).is(from) && (m.prev(first-1).is(greeting, signOff) || m.prev(first-1).key == "writing")
-	return lead.is(livesIn) || m.token(i-1).zone && t.pause <= comma && capital(t.text) || m.next(i+1).zone && proper ||
-		proper && (lead.key == "in" || writesFrom || m.next(i+1).key == "office" || m.next(i+1).is(here) && t.pause > space || afterClock && m.next(i+1).text == "")
+	follows := m.next(i + 1)
+	afterZone := m.token(i-1).zone && t.pause <= comma && capital(t.text)
+	// Only a word that is written as a name is made a place by so little as the words beside it.
+	byLead := lead.key == "in" || writesFrom || afterClock && follows.text == ""
+	byNext := follows.zone || follows.key == "office" || follows.is(here) && t.pause > space
+	return lead.is(livesIn) || afterZone || proper && (byLead || byNext)
 }
 
 // shortestTown is the fewest letters of a town that counts. Shorter ones are more often initials or first names.

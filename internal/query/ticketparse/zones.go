@@ -77,10 +77,12 @@ func (m *message) zoneAt(i int, afterTime bool) *typedZone {
 	if dottedLetters.MatchString(typed) && abbreviations[strings.ReplaceAll(t.key, " ", "")] != nil {
 		return found
 	}
-	switch follows := m.token(i + 1); {
-	case (t.key == "utc" || t.key == "gmt") && follows.pause <= dash && zoneOffset.MatchString(withSign(follows)) && !follows.used && (follows.opener == '+' || follows.text[0] == '+' || len(follows.text) <= 2 || westOffset.MatchString(follows.text)):
+	follows, universal := m.token(i+1), t.key == "utc" || t.key == "gmt"
+	mayHaveOffset := universal && follows.pause <= dash && !follows.used
+	switch {
+	case mayHaveOffset && isOffset(follows):
 		typed, found.end = typed+withSign(follows), i+2
-	case (t.key == "utc" || t.key == "gmt") && follows.pause <= dash && oddOffset.MatchString(typed+withSign(follows)) && strings.Contains(follows.text, ".") && !follows.used && follows.pause != dash:
+	case mayHaveOffset && follows.pause != dash && strings.Contains(follows.text, ".") && oddOffset.MatchString(typed+withSign(follows)):
 		found.end++
 		return found
 	case afterTime && t.pause == dash && westOffset.MatchString(typed):
@@ -102,16 +104,29 @@ func (m *message) zoneAt(i int, afterTime bool) *typedZone {
 	}
 	// In lower case, "et", "ist" and "west" are words.
 	found.zones = abbreviations[t.key]
-	if found.zones != nil && !m.next(i+1).is(timeWord) && m.next(i+1).key != "coast" &&
-		(!m.foreign || t.meaning == nil) && (afterTime && (!m.foreign || !small(typed)) || allCapitals(typed) && len(typed) > 2 || t.key == "utc" || t.key == "gmt") {
+	ordinary := m.next(i+1).is(timeWord) || m.next(i+1).key == "coast" || m.foreign && t.meaning != nil
+	byPlace, byCase := afterTime && (!m.foreign || !small(typed)), allCapitals(typed) && len(typed) > 2
+	if found.zones != nil && !ordinary && (byPlace || byCase || universal) {
 		return found
 	}
-	if place := m.placeAt(i, afterTime); place != nil || len(typed) != 2 || found.zones == nil || m.foreign || m.cased && !allCapitals(typed) && (!small(typed) || m.next(i+1).text != "") {
+	twoLetters := len(typed) == 2 && found.zones != nil && !m.foreign
+	lastInLowerCase := small(typed) && m.next(i+1).text == ""
+	writtenAsZone := !m.cased || allCapitals(typed) || lastInLowerCase
+	if place := m.placeAt(i, afterTime); place != nil || !twoLetters || !writtenAsZone {
 		return place
 	}
 	// Away from a time, "PT" and "CT" may as well be initials or a state.
 	found.hint = true
 	return found
+}
+
+// isOffset reports whether a token after "UTC" is an offset from that. A longer number with no plus may as well be the time.
+func isOffset(t *token) bool {
+	if !zoneOffset.MatchString(withSign(t)) {
+		return false
+	}
+	plus := t.opener == '+' || t.text[0] == '+'
+	return plus || len(t.text) <= 2 || westOffset.MatchString(t.text)
 }
 
 func withSign(t *token) string {

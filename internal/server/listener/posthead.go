@@ -20,10 +20,11 @@ var endOfHead = []byte("\r\n\r\n")
 // isPlainPost reports whether a request is a post of reports with a known, small length, that asks nothing of the connection.
 func isPlainPost(r *http.Request) bool {
 	connection := r.Header["Connection"]
-	return r.Method == http.MethodPost && r.RequestURI == postPath && r.ProtoAtLeast(1, 1) &&
-		r.ContentLength > 0 && r.ContentLength <= plainBodyBytes && r.TransferEncoding == nil &&
-		(connection == nil || len(connection) == 1 && strings.EqualFold(connection[0], "keep-alive")) &&
-		r.Header["Transfer-Encoding"] == nil && r.Header["Expect"] == nil && r.Header["Trailer"] == nil
+	isPost := r.Method == http.MethodPost && r.RequestURI == postPath && r.ProtoAtLeast(1, 1)
+	smallBody := r.ContentLength > 0 && r.ContentLength <= plainBodyBytes && r.TransferEncoding == nil
+	staysOpen := connection == nil || len(connection) == 1 && strings.EqualFold(connection[0], "keep-alive")
+	asksNothing := r.Header["Transfer-Encoding"] == nil && r.Header["Expect"] == nil && r.Header["Trailer"] == nil
+	return isPost && smallBody && staysOpen && asksNothing
 }
 
 // readPlainHead refills a plain post from the next one's head, which ends with its empty line. It reports false for

@@ -29,7 +29,9 @@ func (s *Store) Page(f *incident.Filter) (found []incident.Incident, err error) 
 	s.table.Lock()
 	defer s.table.Unlock()
 	for _, l := range lists {
-		if f.Side != "" && f.Side != l.side || f.Relay != "" && l.side != verdict.Relay || f.Open && !l.long {
+		// Only a relay's incidents can blame one, and open ones are listed with the long.
+		otherSide := f.Side != "" && f.Side != l.side || f.Relay != "" && l.side != verdict.Relay
+		if otherSide || f.Open && !l.long {
 			continue
 		}
 		earliest, full := f.Span.From-briefMs, len(found)+f.Limit

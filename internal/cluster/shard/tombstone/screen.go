@@ -216,7 +216,8 @@ func (s Set) concerning(r *Registration) (known erasures, _ error) {
 // nameErasedAt returns 0 for a name that was never erased. It may leave out an erasure that cannot concern the session.
 func (s Set) nameErasedAt(r *Registration, known *erasures, session *report.Session) (int64, error) {
 	// Most sessions are new, in a room that has had no erasure. They need no search.
-	if known.room == 0 && known.names == 0 && !known.homeless && len(r.Older) == 0 && r.Proposed >= known.everywhere && !joinedBy(session, known.everywhere) {
+	untouched := known.room == 0 && known.names == 0 && !known.homeless && len(r.Older) == 0
+	if untouched && r.Proposed >= known.everywhere && !joinedBy(session, known.everywhere) {
 		return 0, nil
 	}
 	participant := Hash(session.Participant)
