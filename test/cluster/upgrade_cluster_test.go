@@ -183,14 +183,19 @@ func TestAClusterOfEveryReleaseIsConverted(t *testing.T) {
 	}
 }
 
-func TestAClusterOfRelease4OpensWithoutAConversion(t *testing.T) {
-	c := stoppedCluster(t, "v4.0.0")
-	c.restart(0, 1, 2)
-	c.expectWhole()
-	for node := range c.Nodes {
-		if c.logged(node, "converting a shard") {
-			t.Errorf("node %d converted a shard", node)
-		}
+func TestAClusterOfRelease4OrLaterOpensWithoutAConversion(t *testing.T) {
+	t.Parallel()
+	for _, release := range []string{"v4.0.0", "v5.0.0"} {
+		t.Run(release, func(t *testing.T) {
+			c := stoppedCluster(t, release)
+			c.restart(0, 1, 2)
+			c.expectWhole()
+			for node := range c.Nodes {
+				if c.logged(node, "converting a shard") {
+					t.Errorf("node %d converted a shard", node)
+				}
+			}
+		})
 	}
 }
 

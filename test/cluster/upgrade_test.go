@@ -308,7 +308,8 @@ func (c *cluster) expectRooms(release string, rooms []served) {
 		}
 		// A final binds only the rules that gave it. Under newer ones, a verdict that reads other rooms first waits for its relay's watermark.
 		eventually(t, "the relay's watermark", func() error {
-			if v := r.verdictAt(r.Client); release != "v4.0.0" && v.Status == verdict.Provisional && strings.Contains(v.Sentence, "from other rooms") {
+			mayWait := release != "v4.0.0" && release != "v5.0.0"
+			if v := r.verdictAt(r.Client); mayWait && v.Status == verdict.Provisional && strings.Contains(v.Sentence, "from other rooms") {
 				return errors.New(v.Sentence)
 			}
 			return nil
