@@ -126,7 +126,7 @@ func TestErasuresAreRepeatedAfterARestore(t *testing.T) {
 	opened := c.openRoom("reused", 2)
 	check(t, c.patiently(func() error { return c.EraseRoom(ctx, "reused") }))
 	opened.reload(report.Session{ID: fmt.Sprint("s-", anna), Participant: person(anna), Name: "Anna Kowalska", JoinedAt: opened.opened})
-	reused, named, gone := c.openRoom("reused", 2), c.openRoom("named", 2), c.openRoom("gone", 2)
+	reused, named, gone := c.openRoomAt("reused", 2, opened.opened), c.openRoom("named", 2), c.openRoom("gone", 2)
 	check(t, named.register(report.Session{ID: "left", Participant: "u-left", Name: "Lena Before"}))
 	mustRun(t, "backup", file, "--data", c.Dir)
 	c.openRoom("later", 2)
