@@ -73,14 +73,6 @@ func (x *Erasures) FingerprintsIn(ctx context.Context, room eraser.Hash, by int6
 	return tombstone.FingerprintsOf(all).Entries(), err
 }
 
-func (replicas Replicas) erasedSessions(ctx context.Context, request *shardRequest[eraser.StandingQuestion]) ([]command.ErasedSession, error) {
-	replica, err := replicas(ctx, request.Shard, request.After)
-	if err != nil {
-		return nil, err
-	}
-	return replica.ErasedSessions(ctx, &request.Question)
-}
-
 // BuryAgain gives every shard of a restored cluster what ErasedSessions had returned after an erasure.
 func (x *Erasures) BuryAgain(ctx context.Context, sessions []command.ErasedSession, at int64) error {
 	return forEachShard(x.router.cluster.Shards(), func(shard uint32) error { return x.buryHomeless(ctx, shard, sessions, at) })
@@ -107,12 +99,4 @@ func (x *Erasures) EraseQuotesAgain(ctx context.Context, room string, participan
 	}
 	c := &command.Erase{Lane: command.LaneName{Room: room}, Participant: participant.String(), Repeats: at, Now: x.router.cluster.TrustedNow()}
 	return done(x.router.proposeThawed(ctx, home, command.KindErase, c))
-}
-
-func (replicas Replicas) identify(ctx context.Context, request *shardRequest[eraser.Hashes]) (eraser.Identified, error) {
-	replica, err := replicas(ctx, request.Shard, request.After)
-	if err != nil {
-		return eraser.Identified{}, err
-	}
-	return replica.Identify(ctx, &request.Question)
 }

@@ -31,14 +31,6 @@ func (x *Erasures) InheritErasures(ctx context.Context, added uint32) error {
 	return done(x.router.propose(ctx, added, command.KindErasePerson, &command.ErasePerson{Inherited: people, Complete: true}))
 }
 
-func (replicas Replicas) erasedPeople(ctx context.Context, request *shardRequest[uint32]) (map[string]int64, error) {
-	replica, err := replicas(ctx, request.Shard, request.After)
-	if err != nil {
-		return nil, err
-	}
-	return replica.ErasedPeople(request.Question)
-}
-
 // Stays finds the rooms in which a name is to be erased.
 func (x *Erasures) Stays(ctx context.Context, q *scan.StaysQuestion) (scan.Stays, error) {
 	return x.router.Stays(ctx, q)

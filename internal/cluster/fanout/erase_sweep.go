@@ -61,14 +61,6 @@ func (x *Erasures) sweep(ctx context.Context, room, participant string, repeats 
 	return found.Load(), err
 }
 
-func (replicas Replicas) leftovers(ctx context.Context, request *shardRequest[eraser.LeftoversQuestion]) (eraser.Leftovers, error) {
-	replica, err := replicas(ctx, request.Shard, request.After)
-	if err != nil {
-		return eraser.Leftovers{}, err
-	}
-	return replica.Leftovers(ctx, &request.Question)
-}
-
 // announceErasure ends the erasure of a room. It asks every shard, as a repeat no longer knows which ones had the room's lanes.
 func (x *Erasures) announceErasure(ctx context.Context) error {
 	return forEachShard(x.router.cluster.Shards(), func(id uint32) error {

@@ -23,11 +23,3 @@ func (x *Erasures) ListErasures(ctx context.Context, c *command.ListErasures) (u
 func (x *Erasures) ErasuresAfter(ctx context.Context, number uint64) (erasurelist.Page, error) {
 	return readShard[erasurelist.Page](ctx, x.router, ListShard, erasuresMethod, number)
 }
-
-func (replicas Replicas) erasuresAfter(ctx context.Context, request *shardRequest[uint64]) (erasurelist.Page, error) {
-	replica, err := replicas(ctx, request.Shard, request.After)
-	if err != nil {
-		return erasurelist.Page{}, err
-	}
-	return replica.ErasuresAfter(request.Question)
-}

@@ -137,14 +137,6 @@ func (r *Router) VotesOf(ctx context.Context, id uint32, note votes.Change) ([]i
 	return readShard[[]incident.Change](ctx, r, id, votesOfMethod, note)
 }
 
-func (replicas Replicas) votesOf(ctx context.Context, request *shardRequest[votes.Change]) ([]incident.Change, error) {
-	replica, err := replicas(ctx, request.Shard, request.After)
-	if err != nil {
-		return nil, err
-	}
-	return replica.VotesOf(request.Question)
-}
-
 // IncidentsAt returns a subject's incidents around the start of a span.
 func (r *Router) IncidentsAt(ctx context.Context, subject incident.Subject, span clock.Span) ([]incident.Incident, error) {
 	c := incident.Case{Subject: subject, Slice: span.From / incident.SliceMs}
@@ -172,12 +164,4 @@ func (r *Router) IncidentsAt(ctx context.Context, subject incident.Subject, span
 	case <-ctx.Done():
 		return nil, apierr.New(apierr.Unavailable, "the incidents of that time could not be looked up in time; try again")
 	}
-}
-
-func (replicas Replicas) incidentsDuring(ctx context.Context, request *shardRequest[incident.Case]) ([]incident.Incident, error) {
-	replica, err := replicas(ctx, request.Shard, request.After)
-	if err != nil {
-		return nil, err
-	}
-	return replica.IncidentsDuring(request.Question)
 }

@@ -150,11 +150,3 @@ func atHome[T any](ctx context.Context, r *Router, room string, do func(home uin
 	}
 	return result, err
 }
-
-func (replicas Replicas) locate(ctx context.Context, request *shardRequest[string]) (shard.Location, error) {
-	replica, err := replicas(ctx, request.Shard, request.After)
-	if err != nil {
-		return 0, err
-	}
-	return replica.Locate(request.Question)
-}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"example.com/freezeframe/internal/cluster/rpc"
+	"example.com/freezeframe/internal/cluster/shard"
 )
 
 // shardRequest is a question to one copy of a shard.
@@ -32,4 +33,20 @@ func readCopies[Reply any](ctx context.Context, r *Router, shard uint32, method 
 		return none, err
 	}
 	return *reply, nil
+}
+
+// lookUp answers readShard with a method of the node's copy.
+func lookUp[Q, Reply any](replicas Replicas, method func(*shard.Shard, Q) (Reply, error)) func(context.Context, *shardRequest[Q]) (Reply, error) {
+	return searchCopy(replicas, func(replica *shard.Shard, _ context.Context, q *Q) (Reply, error) { return method(replica, *q) })
+}
+
+// searchCopy is lookUp for a method that may take long, and so stops when its caller does.
+func searchCopy[Q, Reply any](replicas Replicas, method func(*shard.Shard, context.Context, *Q) (Reply, error)) func(context.Context, *shardRequest[Q]) (Reply, error) {
+	return func(ctx context.Context, request *shardRequest[Q]) (none Reply, _ error) {
+		replica, err := replicas(ctx, request.Shard, request.After)
+		if err != nil {
+			return none, err
+		}
+		return method(replica, ctx, &request.Question)
+	}
 }

@@ -89,11 +89,3 @@ func (r *Router) SignedOut(ctx context.Context, id string) (bool, error) {
 	}
 	return false, failure
 }
-
-func (replicas Replicas) signedOut(ctx context.Context, request *shardRequest[string]) (bool, error) {
-	replica, err := replicas(ctx, request.Shard, request.After)
-	if err != nil {
-		return false, err
-	}
-	return replica.SignedOut(request.Question)
-}

@@ -47,7 +47,7 @@ type Keeper struct {
 	shards Shards
 	now    func() time.Time
 	pages  *ttlcache.Cache[pageKey, *page]
-	marks  *lru.Cache[string, mark]
+	marks  *lru.Cache[string, lastWatermark]
 	// accused has when a pool was last wanted beside each relay.
 	accused *lru.Cache[string, time.Time]
 
@@ -56,8 +56,8 @@ type Keeper struct {
 	flights map[pageKey]*flight
 }
 
-// mark is a relay's watermark as it was last gathered. It can only have risen since.
-type mark struct {
+// lastWatermark is a relay's watermark as it was last gathered. It can only have risen since.
+type lastWatermark struct {
 	watermark int64
 	slowest   uint32
 	at        time.Time
@@ -65,7 +65,7 @@ type mark struct {
 
 // NewKeeper returns a keeper that holds nothing. Its clock must not go back.
 func NewKeeper(shards Shards, now func() time.Time) *Keeper {
-	marks, _ := lru.New[string, mark](marksKept) // fails only for a size of zero
+	marks, _ := lru.New[string, lastWatermark](marksKept) // fails only for a size of zero
 	accused, _ := lru.New[string, time.Time](mostAccused)
 	return &Keeper{
 		Spawn: func(work func()) { go work() }, shards: shards, now: now,
@@ -79,7 +79,7 @@ func (k *Keeper) Age() { k.pages.Age(k.now().UnixMilli(), unusedLife.Millisecond
 // Answer is a query.Relays' Votes for the relays of one owner, whose board has been read since the question was asked.
 // The caller must not change the tallies' counts.
 func (k *Keeper) Answer(ctx context.Context, q *query.VotesQuestion, board *notice.Board) (*query.Votes, error) {
-	r := reading{Keeper: k, board: board, at: k.now(), incident: q.Incident}
+	r := pageUse{Keeper: k, board: board, at: k.now(), incident: q.Incident}
 	q, r.apart = k.withAllAccused(q)
 	votes := &query.Votes{Evidence: make([]relayvote.Evidence, len(q.Wants)), Passed: k.havePassed(q)}
 	if votes.Passed {
@@ -157,7 +157,7 @@ func (k *Keeper) havePassed(q *query.VotesQuestion) bool {
 }
 
 // keep returns the pages of the nth want that was gathered. It keeps them and the watermark, unless some shard is missing.
-func (r *reading) keep(want relayvote.Want, got *Gathered, nth int) []*page {
+func (r *pageUse) keep(want relayvote.Want, got *Gathered, nth int) []*page {
 	evidence := &got.Evidence[nth]
 	pages := r.split(want.Seconds, evidence, got)
 	if want.Relay == relayvote.AllRelays {
@@ -169,19 +169,19 @@ func (r *reading) keep(want relayvote.Want, got *Gathered, nth int) []*page {
 		for _, p := range pages {
 			r.pages.Put(r.keyOf(want, p.first, evidence.ForOneRelay), p, p.bytes())
 		}
-		r.marks.Add(want.Relay, mark{watermark: evidence.Watermark, slowest: got.Slowest[nth], at: r.at})
+		r.marks.Add(want.Relay, lastWatermark{watermark: evidence.Watermark, slowest: got.Slowest[nth], at: r.at})
 	}
 	return pages
 }
 
 // stillOpen reports whether one shard proves that a relay's watermark has not passed what a question needs.
-func (k *Keeper) stillOpen(ctx context.Context, q *query.VotesQuestion, relay string, m mark) bool {
+func (k *Keeper) stillOpen(ctx context.Context, q *query.VotesQuestion, relay string, m lastWatermark) bool {
 	if m.at.IsZero() || m.watermark+k.now().Sub(m.at).Milliseconds() >= q.Until {
 		return false // It has probably passed by now, so all shards must be asked anyway.
 	}
 	watermark, started, err := k.shards.Watermark(ctx, m.slowest, relay)
 	if err != nil {
-		k.marks.Add(relay, mark{watermark: m.watermark}) // The next ticket does not wait for that shard twice.
+		k.marks.Add(relay, lastWatermark{watermark: m.watermark}) // The next ticket does not wait for that shard twice.
 	}
 	return err == nil && started && watermark < q.Until
 }

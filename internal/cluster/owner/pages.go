@@ -64,8 +64,8 @@ func (p *page) addTo(evidence *relayvote.Evidence, seconds relayvote.Seconds) {
 	evidence.Whole = append(evidence.Whole, p.whole...)
 }
 
-// reading is one question's use of the pages.
-type reading struct {
+// pageUse is one question's use of the pages.
+type pageUse struct {
 	*Keeper
 	board    *notice.Board
 	at       time.Time
@@ -78,13 +78,13 @@ type reading struct {
 	renewsNone bool
 }
 
-func (r *reading) withoutRenewing() *reading {
+func (r *pageUse) withoutRenewing() *pageUse {
 	other := *r
 	other.renewsNone = true
 	return &other
 }
 
-func (r *reading) keyOf(want relayvote.Want, first int64, forOneRelay bool) pageKey {
+func (r *pageUse) keyOf(want relayvote.Want, first int64, forOneRelay bool) pageKey {
 	key := pageKey{relay: want.Relay, first: first, incident: r.incident, pooled: r.apart != nil && want.Relay == relayvote.AllRelays}
 	if forOneRelay {
 		key.about = "about " + want.About
@@ -92,14 +92,14 @@ func (r *reading) keyOf(want relayvote.Want, first int64, forOneRelay bool) page
 	return key
 }
 
-func (r *reading) partialKey(want relayvote.Want, first int64) pageKey {
+func (r *pageUse) partialKey(want relayvote.Want, first int64) pageKey {
 	key := r.keyOf(want, first, false)
 	key.partial = true
 	return key
 }
 
 // kept returns the page from a second on, if it is kept and good enough for a want.
-func (r *reading) kept(want relayvote.Want, first int64) *page {
+func (r *pageUse) kept(want relayvote.Want, first int64) *page {
 	keys := []pageKey{r.keyOf(want, first, false), r.keyOf(want, first, true), r.partialKey(want, first)}
 	if r.incident { // It reads the tickets' pages too, and first, as a storm keeps those fresh.
 		ofTickets := keys[0]
@@ -127,7 +127,7 @@ func serves(key pageKey, apart *relayvote.Groups, want relayvote.Want) bool {
 }
 
 // accepts reports whether a page will do up to a second.
-func (r *reading) accepts(p *page, last int64) bool {
+func (r *pageUse) accepts(p *page, last int64) bool {
 	switch age := r.at.Sub(p.at); {
 	case p.stamp == r.board.Stamp(p.first) && relayvote.Settled(last, p.watermark):
 		return true
@@ -141,7 +141,7 @@ func (r *reading) accepts(p *page, last int64) bool {
 }
 
 // takeKept adds the pages at either end of a want that need not be gathered. It returns the want of the whole pages between them.
-func (r *reading) takeKept(votes *query.Votes, evidence *relayvote.Evidence, want relayvote.Want) (rest relayvote.Want) {
+func (r *pageUse) takeKept(votes *query.Votes, evidence *relayvote.Evidence, want relayvote.Want) (rest relayvote.Want) {
 	take := func(first int64) bool {
 		p := r.kept(want, first)
 		if p != nil {
@@ -162,7 +162,7 @@ func (r *reading) takeKept(votes *query.Votes, evidence *relayvote.Evidence, wan
 }
 
 // split cuts what has been gathered into pages. It adds up each room's tallies, and so the totals of all shards.
-func (r *reading) split(seconds relayvote.Seconds, evidence *relayvote.Evidence, of *Gathered) (pages []*page) {
+func (r *pageUse) split(seconds relayvote.Seconds, evidence *relayvote.Evidence, of *Gathered) (pages []*page) {
 	for first := seconds.First; first < seconds.Next; first += pageSeconds {
 		p := &page{first: first, watermark: evidence.Watermark, expired: of.Expired, stamp: r.board.Stamp(first)}
 		if !of.OnlySettled {

@@ -54,7 +54,7 @@ func (k *Keeper) withAllAccused(q *query.VotesQuestion) (*query.VotesQuestion, *
 }
 
 // probeTotals reads the totals' watermark alone, which is cheap. It returns that, and whether it proves them open.
-func (r *reading) probeTotals(ctx context.Context, q *query.VotesQuestion) (watermark int64, open bool, _ error) {
+func (r *pageUse) probeTotals(ctx context.Context, q *query.VotesQuestion) (watermark int64, open bool, _ error) {
 	probe := *q
 	probe.Wants = []relayvote.Want{{Relay: relayvote.AllRelays}}
 	got, err := r.shards.Gather(ctx, &probe)
@@ -79,7 +79,7 @@ type flight struct {
 }
 
 // awaitTotals has the pages of a want gathered that are not kept, and reports whether they were ready before ctx ended.
-func (r *reading) awaitTotals(ctx context.Context, q query.VotesQuestion, want relayvote.Want) (ready bool) {
+func (r *pageUse) awaitTotals(ctx context.Context, q query.VotesQuestion, want relayvote.Want) (ready bool) {
 	all, begun := r.flightsFor(r.asCounted(r.lacking(want)))
 	renews := len(begun) > 0 && r.hasWhole(want)
 	for _, f := range begun {
@@ -100,19 +100,19 @@ func (r *reading) awaitTotals(ctx context.Context, q query.VotesQuestion, want r
 }
 
 // lacking returns the pages of a want that must be gathered.
-func (r *reading) lacking(want relayvote.Want) relayvote.Want {
+func (r *pageUse) lacking(want relayvote.Want) relayvote.Want {
 	return r.takeKept(new(query.Votes), new(relayvote.Evidence), want)
 }
 
 // hasWhole reports whether pages with no gap will do for a want, though they may be due for renewal.
-func (r *reading) hasWhole(want relayvote.Want) bool {
+func (r *pageUse) hasWhole(want relayvote.Want) bool {
 	var kept query.Votes
 	rest := r.withoutRenewing().takeKept(&kept, new(relayvote.Evidence), want)
 	return rest.Seconds.Len() == 0 && kept.Gap == nil
 }
 
 // asCounted widens a pool's want to the pages in which shards count. Half of such a page costs them nearly as much as all of it.
-func (r *reading) asCounted(want relayvote.Want) relayvote.Want {
+func (r *pageUse) asCounted(want relayvote.Want) relayvote.Want {
 	if pages := votes.PagesOver(want.Seconds); r.apart != nil && len(pages) > 0 {
 		want.Seconds = relayvote.Seconds{First: pages[0].First, Next: pages[len(pages)-1].Next}
 	}
@@ -120,7 +120,7 @@ func (r *reading) asCounted(want relayvote.Want) relayvote.Want {
 }
 
 // flightsFor returns the flights that cover a want's pages. It adds one for each run of pages that has none, which the caller must fly.
-func (r *reading) flightsFor(want relayvote.Want) (all, added []*flight) {
+func (r *pageUse) flightsFor(want relayvote.Want) (all, added []*flight) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for first := want.Seconds.First; first < want.Seconds.Next; first += pageSeconds {
@@ -140,7 +140,7 @@ func (r *reading) flightsFor(want relayvote.Want) (all, added []*flight) {
 
 // fly keeps no provisional verdict waiting for a slow shard. Those read the old pages, or else what a first, impatient round has got.
 // A renewal has no such round, as a large cluster would never finish it, and so add up all rooms twice.
-func (r *reading) fly(ctx context.Context, q query.VotesQuestion, f *flight) (err error) {
+func (r *pageUse) fly(ctx context.Context, q query.VotesQuestion, f *flight) (err error) {
 	ready := sync.OnceFunc(func() { close(f.ready) })
 	defer ready()
 	defer r.land(f)
@@ -161,7 +161,7 @@ func (r *reading) fly(ctx context.Context, q query.VotesQuestion, f *flight) (er
 }
 
 // fill gathers some pages and keeps them. It keeps those with a gap too, as a control on most shards is far better than none.
-func (r *reading) fill(ctx context.Context, q *query.VotesQuestion) (whole bool, _ error) {
+func (r *pageUse) fill(ctx context.Context, q *query.VotesQuestion) (whole bool, _ error) {
 	got, err := r.shards.Gather(ctx, q)
 	if err != nil {
 		return false, err
@@ -175,7 +175,7 @@ func (r *reading) fill(ctx context.Context, q *query.VotesQuestion) (whole bool,
 	return got.Gap == nil, nil
 }
 
-func (r *reading) land(f *flight) {
+func (r *pageUse) land(f *flight) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	maps.DeleteFunc(r.flights, func(_ pageKey, other *flight) bool { return other == f })

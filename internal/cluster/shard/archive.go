@@ -103,11 +103,11 @@ func (s *Shard) TendArchive(ctx context.Context, cluster uint64, leads bool) {
 			go s.opt.Damaged(s.id, err)
 		}
 	}
-	for timekeeper, value := range map[*prometheus.GaugeVec]float64{
+	for gauge, value := range map[*prometheus.GaugeVec]float64{
 		archiveBytes: float64(status.Bytes), archiveBacklog: float64(status.BacklogBytes), archiveFailing: failing,
 		archiveMissing: float64(status.Missing), archiveUnerased: float64(status.Unerased),
 	} {
-		timekeeper.WithLabelValues(s.label()).Set(value)
+		gauge.WithLabelValues(s.label()).Set(value)
 	}
 }
 

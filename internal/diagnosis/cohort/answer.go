@@ -25,8 +25,8 @@ type Owner struct {
 	ErasedUntil int64
 }
 
-// reading is the answering of one question from some sheets.
-type reading struct {
+// answering is the answering of one question from some sheets.
+type answering struct {
 	*Question
 	*Answer
 	lanes Lanes
@@ -57,7 +57,7 @@ func (q *Question) Answer(sheets []Sheet, lanes Lanes, started int64) (*Answer, 
 
 // AnswerFrom is Answer for sheets that may have been read before.
 func (q *Question) AnswerFrom(sources []Source, lanes Lanes, started int64) (*Answer, error) {
-	r := &reading{
+	r := &answering{
 		Question: q, Answer: NewAnswer(q), lanes: lanes, lateFrom: cmp.Or(started, Late), owners: map[uint64]*Owner{},
 		sources: sources, sheets: make([]*openSheet, len(sources)),
 	}
@@ -71,7 +71,7 @@ func (q *Question) AnswerFrom(sources []Source, lanes Lanes, started int64) (*An
 }
 
 // open returns the nth sheet.
-func (r *reading) open(nth int) (*openSheet, error) {
+func (r *answering) open(nth int) (*openSheet, error) {
 	if r.sheets[nth] != nil {
 		return r.sheets[nth], nil
 	}
@@ -105,7 +105,7 @@ func (r *reading) open(nth int) (*openSheet, error) {
 }
 
 // each visits those of a sheet's marks in some seconds that the question reads: the ones in trouble, or else those of the roll.
-func (r *reading) each(s *openSheet, inTrouble bool, seconds relayvote.Seconds, visit func(entry)) error {
+func (r *answering) each(s *openSheet, inTrouble bool, seconds relayvote.Seconds, visit func(entry)) error {
 	return s.each(&s.index, inTrouble, func(e entry) {
 		if !within(seconds, e.second) || r.Senders != (e.flags&Sending != 0) || s.leftPlaces[e.place] || s.leftProfiles[e.profile] {
 			return
@@ -145,7 +145,7 @@ type ordeal struct {
 
 func (o *ordeal) troubled() uint64 { return o.flags[LostAudio>>1] | o.flags[LostVideo>>1] }
 
-func (r *reading) countTroubled() error {
+func (r *answering) countTroubled() error {
 	ordeals, err := r.ordeals()
 	for _, o := range ordeals {
 		if bits.OnesCount64(o.troubled()) < leastSeconds {
@@ -158,7 +158,7 @@ func (r *reading) countTroubled() error {
 	return err
 }
 
-func (r *reading) followCourses() error {
+func (r *answering) followCourses() error {
 	reads := r.Reads()
 	r.followed = make(map[ID]*Course, len(r.Question.Courses))
 	for i, id := range r.Question.Courses {
@@ -175,7 +175,7 @@ func (r *reading) followCourses() error {
 	return nil
 }
 
-func (r *reading) callWitnesses() error {
+func (r *answering) callWitnesses() error {
 	for nth := range r.sources {
 		if _, err := r.open(nth); err != nil {
 			return err
@@ -188,7 +188,7 @@ func (r *reading) callWitnesses() error {
 	return err
 }
 
-func (r *reading) turnOut(trial Trial, ordeals []ordeal, t *Turnout) error {
+func (r *answering) turnOut(trial Trial, ordeals []ordeal, t *Turnout) error {
 	cells, member := map[place]*Split{}, session{}
 	for i := range ordeals {
 		who, o := ordeals[i].session, &ordeals[i]
@@ -262,7 +262,7 @@ func (t *Turnout) noteOrdeal(trial Trial, relay string, o *ordeal, firstBit int6
 }
 
 // callRoll counts who was there during a trial's run: on each relay, in the cells that were hit, and in those that another lane may find hit.
-func (r *reading) callRoll(s *openSheet, trial Trial, cells map[place]*Split, t *Turnout) error {
+func (r *answering) callRoll(s *openSheet, trial Trial, cells map[place]*Split, t *Turnout) error {
 	next := trial.Run.First + int64(trial.Run.Len()/2) + 1
 	roll := relayvote.Seconds{First: next - RollSeconds, Next: next}
 	if s.Seconds().Intersect(roll).Len() == 0 {

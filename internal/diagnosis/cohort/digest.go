@@ -68,7 +68,7 @@ func (d *Digest) Bytes() int {
 }
 
 // digest returns the ordeals or the courses of the nth sheet. They cover at least the wanted seconds.
-func (r *reading) digest(nth int, courses bool, wanted relayvote.Seconds) (*Digest, error) {
+func (r *answering) digest(nth int, courses bool, wanted relayvote.Seconds) (*Digest, error) {
 	kept, kind := r.sources[nth].Kept, DigestKind{courses, r.Senders, r.Relayed}
 	mayShare := kept != nil && len(r.Without) == 0
 	if mayShare {
@@ -97,7 +97,7 @@ func (r *reading) digest(nth int, courses bool, wanted relayvote.Seconds) (*Dige
 	return d, err
 }
 
-func (r *reading) digestOrdeals(d *Digest, s *openSheet, seconds relayvote.Seconds) error {
+func (r *answering) digestOrdeals(d *Digest, s *openSheet, seconds relayvote.Seconds) error {
 	sessions := map[uint64]uint32{}
 	return r.each(s, true, seconds, func(e entry) {
 		at, added := numberOf(sessions, e.place<<32|uint64(e.slot))
@@ -112,7 +112,7 @@ func (r *reading) digestOrdeals(d *Digest, s *openSheet, seconds relayvote.Secon
 	})
 }
 
-func (r *reading) digestCourses(d *Digest, s *openSheet, seconds relayvote.Seconds, everyCohort bool) error {
+func (r *answering) digestCourses(d *Digest, s *openSheet, seconds relayvote.Seconds, everyCohort bool) error {
 	courses := make([]*sheetCourse, len(s.index.cohorts))
 	for number, id := range s.index.cohorts {
 		if everyCohort || r.followed[id] != nil {
@@ -163,7 +163,7 @@ func (d *Digest) addCourses(courses map[ID]*Course, seconds relayvote.Seconds) {
 }
 
 // ordeals returns those of the sessions that were in trouble.
-func (r *reading) ordeals() (all []ordeal, _ error) {
+func (r *answering) ordeals() (all []ordeal, _ error) {
 	sessions, inScope := map[session]uint32{}, uint64(1)<<r.Seconds.Len()-1
 	for nth := range r.sources {
 		d, err := r.digest(nth, false, r.Seconds)

@@ -83,9 +83,6 @@ func (s *Episode) UnbrokenMs() (ms int64) {
 
 func (s *Episode) Severe() bool { return s.Outage || s.HarmPercent >= SeverePercent }
 
-// OfMinority reports whether it is of so few of an audience that only other rooms can show it to be more than their own trouble.
-func (s *Episode) OfMinority() bool { return s.part == minorityPart }
-
 // OnlySender reports whether it is a viewer's, who took in no other sender meanwhile.
 func (s *Episode) OnlySender() bool {
 	return s.Viewer != nil && !slices.ContainsFunc(s.viewings, func(v *viewing) bool { return v.From != s.From && len(v.within(s.Span)) > 0 })

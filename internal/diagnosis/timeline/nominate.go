@@ -61,7 +61,7 @@ type nomination struct {
 	streams streamSet
 	hurt    uint64
 	// reading says what was lost: its own, or that of a nomination like it.
-	reading *reading
+	reading *ownAccount
 }
 
 func (n *nomination) join(o *nomination) {

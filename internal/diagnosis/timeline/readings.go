@@ -26,15 +26,15 @@ const (
 	alwaysRead, leastBudget = 200, 40_000
 )
 
-// reading is what one session's own reports show of one nomination.
-type reading struct {
+// ownAccount is what one session's own reports show of one nomination.
+type ownAccount struct {
 	slot uint32
 	of   *nomination
 	rows account.Rows
 	// losses are by sender.
 	losses []episode.Loss
 	// rivals are the others that are read of the same class.
-	rivals []*reading
+	rivals []*ownAccount
 }
 
 // class is what the windows show of a nomination, roughly and at whatever time.
@@ -113,7 +113,7 @@ func (n *nominator) costOf(who nominee) int64 {
 }
 
 // chooseReadings gives each nomination a reading, and returns those that must be made. Shared says that some serve others too.
-func (n *nominator) chooseReadings() (readings []*reading, shared bool) {
+func (n *nominator) chooseReadings() (readings []*ownAccount, shared bool) {
 	var all []nominee
 	var cost int64
 	for slot := range n.attendees {
@@ -129,12 +129,12 @@ func (n *nominator) chooseReadings() (readings []*reading, shared bool) {
 		classes = n.classesOf(all)
 	}
 	for _, members := range classes {
-		first := &reading{slot: members[0].slot, of: members[0].nomination}
+		first := &ownAccount{slot: members[0].slot, of: members[0].nomination}
 		readings = append(readings, first)
 		for i, m := range members {
 			m.reading = first
 			if 0 < i && i < readOf(members) {
-				m.reading = &reading{slot: m.slot, of: m.nomination}
+				m.reading = &ownAccount{slot: m.slot, of: m.nomination}
 				first.rivals, readings = append(first.rivals, m.reading), append(readings, m.reading)
 			}
 		}
@@ -181,7 +181,7 @@ func (n *nominator) classesOf(all []nominee) (classes [][]nominee) {
 }
 
 // lostShare is the thousandths of its anchor in which a reading lost something.
-func (r *reading) lostShare() int64 {
+func (r *ownAccount) lostShare() int64 {
 	var lost []clock.Span
 	for _, l := range r.losses {
 		lost = append(lost, l.Span)
@@ -190,14 +190,14 @@ func (r *reading) lostShare() int64 {
 }
 
 // typical returns the middle one of a reading and its rivals.
-func (r *reading) typical() *reading {
-	all := append([]*reading{r}, r.rivals...)
-	slices.SortStableFunc(all, func(a, b *reading) int { return cmp.Compare(a.lostShare(), b.lostShare()) })
+func (r *ownAccount) typical() *ownAccount {
+	all := append([]*ownAccount{r}, r.rivals...)
+	slices.SortStableFunc(all, func(a, b *ownAccount) int { return cmp.Compare(a.lostShare(), b.lostShare()) })
 	return all[len(all)/2]
 }
 
 // appendLosses appends what a nomination lost. A reading of another is moved and stretched to its time.
-func (n *nomination) appendLosses(losses []episode.Loss, typical map[*reading]*reading) []episode.Loss {
+func (n *nomination) appendLosses(losses []episode.Loss, typical map[*ownAccount]*ownAccount) []episode.Loss {
 	r := n.reading
 	if r.of == n {
 		return append(losses, r.losses...)

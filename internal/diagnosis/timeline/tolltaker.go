@@ -62,7 +62,7 @@ type tollTaker struct {
 	*nominator
 	// sealed has the sets that are still to be read.
 	sealed   []*summary.Set
-	readings []*reading
+	readings []*ownAccount
 	toll     *Toll
 }
 
@@ -137,7 +137,7 @@ func (t *tollTaker) settle(senders Senders, revisit Revisit, late func() error) 
 	}
 	t.toll.WatchedMs, t.toll.LostMs, t.toll.Hit = t.watchedMs, make([]int64, t.Grid.Steps()), make([]int, t.Grid.Steps())
 	// A lane's thousands of sessions have a few hundred sets of tags.
-	byTags, typical := map[report.Tags]Totals{}, map[*reading]*reading{}
+	byTags, typical := map[report.Tags]Totals{}, map[*ownAccount]*ownAccount{}
 	var losses []episode.Loss
 	var shares []fault.Share
 	for slot := range t.attendees {
@@ -164,7 +164,7 @@ func (t *tollTaker) settle(senders Senders, revisit Revisit, late func() error) 
 
 // makeReadings has the rules' reader go through the rows of each, part by part.
 func (t *tollTaker) makeReadings(senders Senders, late func() error) error {
-	byPart := make([][]*reading, t.Parts())
+	byPart := make([][]*ownAccount, t.Parts())
 	for _, one := range t.readings {
 		part := t.partOf(one.of.From)
 		byPart[part] = append(byPart[part], one)

@@ -1,5 +1,10 @@
 package clock
 
+import (
+	"cmp"
+	"slices"
+)
+
 // Span is the corrected times from From up to but not including To, in Unix milliseconds.
 type Span struct {
 	From int64 `json:"from"`
@@ -40,3 +45,16 @@ func (s Span) Cover(o Span) Span {
 
 // Instant is the span that holds t alone.
 func Instant(t int64) Span { return Span{t, t + 1} }
+
+// Join sorts some spans in place, and returns them with those that are up to a gap apart made one.
+func Join(spans []Span, gap int64) (joined []Span) {
+	slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.From, b.From) })
+	for _, s := range spans {
+		if last := len(joined) - 1; last >= 0 && s.From <= joined[last].To+gap {
+			joined[last] = joined[last].Cover(s)
+		} else {
+			joined = append(joined, s)
+		}
+	}
+	return joined
+}

@@ -1,9 +1,6 @@
 package scan
 
 import (
-	"cmp"
-	"slices"
-
 	"example.com/freezeframe/internal/diagnosis/symptom"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/summary"
@@ -58,7 +55,7 @@ func (a *Answer) trouble(q *Question, lane Lane) error {
 			}
 		}
 	}
-	a.Trouble.Times = joinTimes(a.Trouble.Times)
+	a.Trouble.Times = clock.Join(a.Trouble.Times, troubleGap)
 	return nil
 }
 
@@ -79,17 +76,5 @@ func (t *Trouble) search(lane Lane, slot uint32, span clock.Span) error {
 }
 
 func (t *Trouble) merge(other *Trouble) {
-	t.Times, t.Lanes = joinTimes(append(t.Times, other.Times...)), t.Lanes+other.Lanes
-}
-
-func joinTimes(times []clock.Span) (joined []clock.Span) {
-	slices.SortFunc(times, func(a, b clock.Span) int { return cmp.Compare(a.From, b.From) })
-	for _, s := range times {
-		if last := len(joined) - 1; last >= 0 && s.From <= joined[last].To+troubleGap {
-			joined[last] = joined[last].Cover(s)
-		} else {
-			joined = append(joined, s)
-		}
-	}
-	return joined
+	t.Times, t.Lanes = clock.Join(append(t.Times, other.Times...), troubleGap), t.Lanes+other.Lanes
 }

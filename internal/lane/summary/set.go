@@ -102,7 +102,7 @@ type builder struct {
 	arrivals   arrivals
 	pages      int
 	planned    int
-	readings   []reading
+	readings   []trackState
 
 	changes     changes
 	instalments instalments
@@ -131,7 +131,7 @@ type plannedTrack struct {
 	trouble *tally
 }
 
-type reading struct {
+type trackState struct {
 	sign   symptom.Sign
 	flags  Traits
 	dark   bool
@@ -213,7 +213,7 @@ func (b *builder) read(p *Plan, row *report.Row, dur int64, hidden bool) (troubl
 	for i := range p.tracks {
 		c, r := p.tracks[i].columns, &b.readings[i]
 		if !symptom.Watched(c, hidden) {
-			*r = reading{}
+			*r = trackState{}
 			continue
 		}
 		sample := symptom.Sample{Kind: c.Kind, Dur: dur, Packets: row.At(c.Packets), Lost: row.At(c.Lost)}
@@ -226,7 +226,7 @@ func (b *builder) read(p *Plan, row *report.Row, dur int64, hidden bool) (troubl
 			sample.Arrived, sample.Decoded, sample.Frozen = row.At(c.FramesReceived), row.At(c.FramesDecoded), row.At(c.FreezeMs)
 		}
 		if sample.Plain() {
-			*r = reading{}
+			*r = trackState{}
 			continue
 		}
 		r.sign, r.lostMs = sample.Read()

@@ -129,7 +129,7 @@ func (b *builder) turn(t *tally, number int64) {
 	b.instalments.note(t, *link)
 }
 
-func (b *builder) countLoss(t *plannedTrack, relay uint32, interval clock.Span, r reading) {
+func (b *builder) countLoss(t *plannedTrack, relay uint32, interval clock.Span, r trackState) {
 	if t.trouble == nil {
 		key := line{t.stream, relay}
 		t.trouble = b.lines[key]

@@ -183,7 +183,7 @@ func (c *counter) countKnownCalm(row int) (stop int) {
 // countOrLearn counts a session that must be judged alone, and for any other finds out how it would have fared with no sign.
 func (c *counter) countOrLearn(row uint32, relays int) (counted bool) {
 	t, v := c.table, c.table.views[row]
-	var found finding
+	var found fared
 	if v != severalViews && !t.subscriptions[v.subscription].sends {
 		c.judge.judge(&story{view: v, reported: t.reported[row]}, c.first, &found)
 		if at, fits := c.calmFateOf(found.standing, relays); fits {

@@ -89,8 +89,8 @@ func (c cast) sender() uint32 { return uint32(c >> 8) }
 
 func (c cast) vote() vote { return vote(c) }
 
-// finding is how a session fared, but for its votes.
-type finding struct {
+// fared is how a session fared, but for its votes.
+type fared struct {
 	// hit is when it was losing one of the lost streams.
 	hit Ticks
 	// relay is the one under which it is counted.
@@ -152,7 +152,7 @@ func (j *judge) attend(a *attendance, v view, ticks Ticks) {
 }
 
 // judgeRow judges one of the rows of a table whose page holds the ruler.
-func (j *judge) judgeRow(t *table, row uint32, found *finding) {
+func (j *judge) judgeRow(t *table, row uint32, found *fared) {
 	s := &j.story
 	if t.views[row] == severalViews {
 		s = t.tidied(row)
@@ -163,7 +163,7 @@ func (j *judge) judgeRow(t *table, row uint32, found *finding) {
 }
 
 // judge judges a story on a ruler that begins at one of its ticks, and leaves its votes in j.casts.
-func (j *judge) judge(s *story, first uint, found *finding) {
+func (j *judge) judge(s *story, first uint, found *fared) {
 	var a attendance
 	if s.subscription != 0 {
 		j.attend(&a, s.view, s.reported.from(first)&j.whole)
@@ -172,7 +172,7 @@ func (j *judge) judge(s *story, first uint, found *finding) {
 	}
 	casts := j.casts[:0]
 	if a.reported&j.Core == 0 {
-		*found, j.casts = finding{}, casts
+		*found, j.casts = fared{}, casts
 		return
 	}
 	if j.Roll != 0 {

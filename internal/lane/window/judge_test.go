@@ -61,7 +61,7 @@ func TestTheJudgeKeepsToThePlainRule(t *testing.T) {
 			} else if v&(1<<Later|1<<Already|1<<Together) != 0 {
 				status = affected
 			}
-			var found finding
+			var found fared
 			j.judge(&s, 0, &found)
 			if !slices.Equal(j.casts, casts) || max(found.status, leftOut) != status {
 				t.Fatalf("%+v in %+v has casts %v and status %d, not %v and %d", s, p, j.casts, found.status, casts, status)

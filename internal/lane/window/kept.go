@@ -138,7 +138,7 @@ func (ks *keptCounts) mend(k *keptCount, j *judge, t *table, r *roster.Roster) (
 		return false
 	}
 	first := uint(t.tick(j.Ruler.Span.From))
-	var was, is finding
+	var was, is fared
 	var casts []cast
 	for _, e := range edits {
 		j.judgeRow(t, e.slot, &is)

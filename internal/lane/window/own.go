@@ -43,7 +43,7 @@ func (p *Probe) ownSessions(r *roster.Roster) ownSessions {
 }
 
 // count counts in the session that was judged last, and returns its status. If the probe names it, its votes go under its own name.
-func (own *ownSessions) count(p *partial, j *judge, f *finding, slot uint32, hash [2]uint64) status {
+func (own *ownSessions) count(p *partial, j *judge, f *fared, slot uint32, hash [2]uint64) status {
 	if f.status == absent || slices.Contains(own.skipped, slot) {
 		return absent
 	}

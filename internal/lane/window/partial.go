@@ -30,7 +30,7 @@ type edge struct {
 }
 
 // add counts a session in, or out if n is -1. It must be the one that was judged last.
-func (p *partial) add(j *judge, f *finding, slot uint32, hash [2]uint64, n int32) {
+func (p *partial) add(j *judge, f *fared, slot uint32, hash [2]uint64, n int32) {
 	if f.status == absent {
 		return
 	}
@@ -45,7 +45,7 @@ func (p *partial) add(j *judge, f *finding, slot uint32, hash [2]uint64, n int32
 }
 
 // addStanding counts all of a finding that does not go by relay.
-func (p *partial) addStanding(f *finding, slot uint32, hash [2]uint64, n int32) {
+func (p *partial) addStanding(f *fared, slot uint32, hash [2]uint64, n int32) {
 	if f.status == affected && int(f.onset) < len(p.onsets) {
 		p.onsets[f.onset] += n
 	}

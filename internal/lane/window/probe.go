@@ -207,11 +207,11 @@ type Histogram [64]int32
 
 // ProbeAnswer is how the room fared. Its lists are sorted.
 type ProbeAnswer struct {
-	// Outcomes and Turnouts are complete only in an answer that is Spelled. Until then, some are in the counts and the sheets.
-	Outcomes []Outcome
-	Turnouts []Turnout
-	counts   []*count
-	sheets   []sheet
+	// Outcomes and Turnouts are complete only in an answer that is Spelled. Until then, some are in the counts and the subtotals.
+	Outcomes  []Outcome
+	Turnouts  []Turnout
+	counts    []*count
+	subtotals []subtotal
 
 	Sources []Source
 	// Onsets counts, by tick, when the sharply placed affected sessions' first troubled report began.
@@ -252,7 +252,7 @@ func compareWitnesses(a, b *verdict.Witness) int { return strings.Compare(a.Sess
 func (a *ProbeAnswer) merge(b *ProbeAnswer) {
 	a.Outcomes = sorted.Merge(a.Outcomes, b.Outcomes, compareOutcomes, (*Outcome).Add)
 	a.Turnouts = sorted.Merge(a.Turnouts, b.Turnouts, compareTurnouts, (*Turnout).add)
-	a.counts, a.sheets = append(a.counts, b.counts...), append(a.sheets, b.sheets...)
+	a.counts, a.subtotals = append(a.counts, b.counts...), append(a.subtotals, b.subtotals...)
 	a.Sources = sorted.Merge(a.Sources, b.Sources, compareSources, func(_, _ *Source) {})
 	a.Onsets.add(&b.Onsets)
 	a.All.add(&b.All)

@@ -13,12 +13,12 @@ var errProbeAnswer = errors.New("a probe's answer is malformed")
 
 // MarshalBinary is by hand because a gallery's lane sends thousands of outcomes for each probe, and CBOR would walk them by reflection.
 func (a ProbeAnswer) MarshalBinary() ([]byte, error) {
-	sheets, size := append(sheetsOf(a.counts), a.sheets...), 512+24*(len(a.Outcomes)+len(a.Turnouts)+len(a.Witnesses))
-	for _, s := range sheets {
+	subtotals, size := append(subtotalsOf(a.counts), a.subtotals...), 512+24*(len(a.Outcomes)+len(a.Turnouts)+len(a.Witnesses))
+	for _, s := range subtotals {
 		size += len(s)
 	}
-	b := varint.AppendInts(make([]byte, 0, size), len(sheets))
-	for _, s := range sheets {
+	b := varint.AppendInts(make([]byte, 0, size), len(subtotals))
+	for _, s := range subtotals {
 		b = varint.AppendBytes(b, s)
 	}
 	b = varint.AppendInts(b, len(a.Outcomes))
@@ -54,9 +54,9 @@ func (a ProbeAnswer) MarshalBinary() ([]byte, error) {
 // UnmarshalBinary reads what MarshalBinary wrote.
 func (a *ProbeAnswer) UnmarshalBinary(b []byte) error {
 	r := varint.NewReader(b)
-	var sheets []sheet
+	var subtotals []subtotal
 	for range r.Count() {
-		sheets = append(sheets, slices.Clone(r.Bytes()))
+		subtotals = append(subtotals, slices.Clone(r.Bytes()))
 	}
 	all := string(r.Rest())
 	text := func() string {
@@ -64,7 +64,7 @@ func (a *ProbeAnswer) UnmarshalBinary(b []byte) error {
 		return all[len(all)-len(r.Rest())-size:][:size]
 	}
 	count := func() int { return int(r.Uint()) }
-	*a = ProbeAnswer{sheets: sheets, Outcomes: make([]Outcome, r.Count())}
+	*a = ProbeAnswer{subtotals: subtotals, Outcomes: make([]Outcome, r.Count())}
 	for i := range a.Outcomes {
 		o := &a.Outcomes[i]
 		o.From, o.Relay, o.By = text(), text(), text()

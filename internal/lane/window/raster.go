@@ -205,7 +205,7 @@ func (x *raster) answer(a *asking, j *judge, untold untoldSessions) {
 	slices.Sort(special)
 	amended, statuses := all.amendment(), map[uint32]status{}
 	for _, slot := range slices.Compact(special) {
-		var found finding
+		var found fared
 		j.judgeRow(&x.table, slot, &found)
 		amended.add(j, &found, slot, r.Hash(slot), -1)
 		if row, is := slices.BinarySearch(untold.slots, slot); is {

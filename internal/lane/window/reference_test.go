@@ -20,7 +20,7 @@ func plainAnswer(p *Probe, r *roster.Roster, sets []*summary.Set) *ProbeAnswer {
 	defer j.release()
 	sum.Limit = max(0, p.Witnesses)
 	for _, slot := range r.ByID() {
-		var found finding
+		var found fared
 		j.judge(plainStory(p, slot, l, sets, mappings), 0, &found)
 		if found.status != absent && r.ID(slot) != p.Skip {
 			sum.count(j, &found, r, slot)
@@ -69,7 +69,7 @@ type plainSum struct {
 	turnouts map[string]Turnout
 }
 
-func (sum *plainSum) count(j *judge, f *finding, r *roster.Roster, slot uint32) {
+func (sum *plainSum) count(j *judge, f *fared, r *roster.Roster, slot uint32) {
 	relay, by := j.legend.relays.list()[f.relay], ""
 	if slices.Contains(j.Named, r.Participant(slot)) {
 		by = r.Participant(slot)

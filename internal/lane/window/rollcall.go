@@ -29,7 +29,7 @@ func RollCall(senders []string, span, reads clock.Span) Probe {
 }
 
 // callRoll is judge for a RollCall.
-func (j *judge) callRoll(a *attendance, found *finding) {
+func (j *judge) callRoll(a *attendance, found *fared) {
 	v := vote(1 << Heard)
 	if a.reported&j.Roll == 0 {
 		v = 1 << Unheard
@@ -40,5 +40,5 @@ func (j *judge) callRoll(a *attendance, found *finding) {
 			j.casts = append(j.casts, castOf(ch.sender, v))
 		}
 	}
-	*found = finding{relay: a.relay, standing: standing{status: leftOut}}
+	*found = fared{relay: a.relay, standing: standing{status: leftOut}}
 }

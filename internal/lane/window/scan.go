@@ -60,7 +60,7 @@ func (a *asking) scan(sets []*summary.Set, relays *relayNames) {
 
 	sum, own := new(partial), p.ownSessions(r)
 	for _, slot := range own.slots {
-		var found finding
+		var found fared
 		j.judgeRow(t, slot, &found)
 		sum.setStatus(slot, own.count(sum, j, &found, slot, r.Hash(slot)))
 		t.hide(slot)

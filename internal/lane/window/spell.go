@@ -14,14 +14,14 @@ import (
 // Spelled returns the answer with all its Outcomes and Turnouts. Until then it lacks those of large lanes, which it has
 // as numbers. It does not change a.
 func (a *ProbeAnswer) Spelled() *ProbeAnswer {
-	if len(a.counts)+len(a.sheets) == 0 {
+	if len(a.counts)+len(a.subtotals) == 0 {
 		return a
 	}
 	whole, s := *a, spareSpellers.Get().(*speller)
-	s.addUp(append(sheetsOf(a.counts), a.sheets...))
+	s.addUp(append(subtotalsOf(a.counts), a.subtotals...))
 	whole.Outcomes = withOutcomes(s.outcomes(len(a.Outcomes)), a.Outcomes)
 	whole.Turnouts = sorted.Merge(slices.Clone(s.turnouts), a.Turnouts, compareTurnouts, (*Turnout).add)
-	whole.counts, whole.sheets = nil, nil
+	whole.counts, whole.subtotals = nil, nil
 	spareSpellers.Put(s)
 	return &whole
 }
@@ -64,7 +64,7 @@ func (c *counters) addTo(o *Outcome) {
 	o.Starved, o.Silent = o.Starved+int(c[starvedCounter]), o.Silent+int(c[silentCounter])
 }
 
-// speller adds up sheets, a relay at a time. Its memory is reused.
+// speller adds up subtotals, a relay at a time. Its memory is reused.
 type speller struct {
 	fateList
 	// sessions is by fate, and met lists the fates of the present relay.
@@ -85,26 +85,26 @@ type cell struct {
 
 var spareSpellers = sync.Pool{New: func() any { return new(speller) }}
 
-// sheetReader goes through a sheet's lines. It stops at the first that is malformed.
-type sheetReader struct {
+// subtotalReader goes through a subtotal's lines. It stops at the first that is malformed.
+type subtotalReader struct {
 	varint.Reader
-	// fates has the speller's numbers for the sheet's.
+	// fates has the speller's numbers for the subtotal's.
 	fates []uint32
 	// relay and shares are those of the next line, if there is one.
 	relay  string
 	shares []byte
 }
 
-func (r *sheetReader) advance() {
-	// A sheet never changes, so its names need no copies.
+func (r *subtotalReader) advance() {
+	// A subtotal never changes, so its names need no copies.
 	name := r.Bytes()
 	r.relay, r.shares = unsafe.String(unsafe.SliceData(name), len(name)), r.Bytes()
 }
 
-func (s *speller) addUp(sheets []sheet) {
+func (s *speller) addUp(subtotals []subtotal) {
 	s.reset()
-	readers := make([]sheetReader, len(sheets))
-	for i, one := range sheets {
+	readers := make([]subtotalReader, len(subtotals))
+	for i, one := range subtotals {
 		r, known := &readers[i], len(s.numbers)
 		r.Reader = *varint.NewReader(one)
 		s.read(&r.Reader)
@@ -125,7 +125,7 @@ func (s *speller) addUp(sheets []sheet) {
 	}
 }
 
-func nextRelay(readers []sheetReader) (least string, more bool) {
+func nextRelay(readers []subtotalReader) (least string, more bool) {
 	for i := range readers {
 		if r := &readers[i]; len(r.shares) > 0 && (!more || r.relay < least) {
 			least, more = r.relay, true

@@ -391,16 +391,7 @@ func (t *Times) staysOnDay(stays []clock.Span) (found []clock.Span) {
 }
 
 // merge joins the stays that a rejoin or a second device makes, and sorts them.
-func merge(stays []clock.Span) (merged []clock.Span) {
-	for _, s := range slices.SortedFunc(slices.Values(stays), func(a, b clock.Span) int { return cmp.Compare(a.From, b.From) }) {
-		if last := len(merged) - 1; last >= 0 && s.From <= merged[last].To+5*minute {
-			merged[last] = merged[last].Cover(s)
-		} else {
-			merged = append(merged, s)
-		}
-	}
-	return merged
-}
+func merge(stays []clock.Span) []clock.Span { return clock.Join(slices.Clone(stays), 5*minute) }
 
 func (s Span) String() string {
 	zone, _ := time.UnixMilli(s.To).In(s.Zone).Zone()

@@ -35,8 +35,8 @@ var (
 	errWasFinal  = apierr.New(apierr.Unavailable, "this verdict has been final, and not all the evidence on it is in reach just now")
 )
 
-// finding is the gist of a final verdict.
-type finding struct {
+// finalGist is the gist of a final verdict.
+type finalGist struct {
 	Version  int    `json:"v"`
 	IssuedAt int64  `json:"issued_at"`
 	Sentence string `json:"sentence"`
@@ -69,7 +69,7 @@ func questionUnder(rulesVersion int, r *verdict.Reading) question {
 func newFinals(rooms Rooms) *finals { return &finals{rooms: rooms} }
 
 // judge hears a ticket, and settles its verdict. One that another ticket's final or an erasure has overtaken is heard once more.
-func (f *finals) judge(ctx context.Context, hear func(context.Context) (*verdict.Verdict, error), now func() time.Time) (v *verdict.Verdict, earlier *finding, err error) {
+func (f *finals) judge(ctx context.Context, hear func(context.Context) (*verdict.Verdict, error), now func() time.Time) (v *verdict.Verdict, earlier *finalGist, err error) {
 	for hearing := range 2 {
 		if hearing == 0 {
 			v, err = hear(query.AssumingNoFinal(ctx))
@@ -104,7 +104,7 @@ func (f *finals) keepRevised(ctx context.Context, v *verdict.Verdict) error {
 	switch {
 	case err != nil:
 	case mark == nil && v.Status == verdict.Revised:
-		_, err = f.keep(ctx, q, finding{Version: noteVersion})
+		_, err = f.keep(ctx, q, finalGist{Version: noteVersion})
 	case mark != nil && v.Status == verdict.Provisional:
 		err = errWasFinal
 	}
@@ -113,13 +113,13 @@ func (f *finals) keepRevised(ctx context.Context, v *verdict.Verdict) error {
 
 // settle returns the final that a verdict overturns, if any. A second final with another digest becomes revised.
 // The verdict must have been judged under ctx, and ctx come from fanout.WithSources.
-func (f *finals) settle(ctx context.Context, v *verdict.Verdict, now time.Time) (*finding, error) {
+func (f *finals) settle(ctx context.Context, v *verdict.Verdict, now time.Time) (*finalGist, error) {
 	if roomIsOpen(v) {
 		return nil, nil // the room's own watermark shows that there has been no final
 	}
 	q := questionOf(v)
 	given, has, err := f.read(ctx, q)
-	final := finding{noteVersion, now.UnixMilli(), v.Sentence, v.Blame, v.Start, v.End, v.Affected, v.Compared, v.Digest}
+	final := finalGist{noteVersion, now.UnixMilli(), v.Sentence, v.Blame, v.Start, v.End, v.Affected, v.Compared, v.Digest}
 	switch {
 	case err != nil, v.Status != verdict.Final, given != nil && given.Digest != v.Digest:
 	case !has.gist:
@@ -155,8 +155,8 @@ func (f *finals) settle(ctx context.Context, v *verdict.Verdict, now time.Time) 
 
 // underEarlierRules returns the last final that an earlier release gave on a verdict's question, if it found something else.
 // Its digest differs in any case.
-func (f *finals) underEarlierRules(ctx context.Context, v *verdict.Verdict) (*finding, error) {
-	given := make([]*finding, v.RulesVersion)
+func (f *finals) underEarlierRules(ctx context.Context, v *verdict.Verdict) (*finalGist, error) {
+	given := make([]*finalGist, v.RulesVersion)
 	var reads errgroup.Group
 	for version := 1; version < v.RulesVersion; version++ {
 		reads.Go(func() (err error) {
@@ -179,7 +179,7 @@ func (f *finals) underEarlierRules(ctx context.Context, v *verdict.Verdict) (*fi
 type parts struct{ gist, sentence bool }
 
 // read returns the final that is stored on a question, or nil.
-func (f *finals) read(ctx context.Context, q question) (_ *finding, has parts, _ error) {
+func (f *finals) read(ctx context.Context, q question) (_ *finalGist, has parts, _ error) {
 	notes, err := f.rooms.Notes(ctx, q.room, q.key)
 	if err != nil {
 		return nil, has, err
@@ -187,8 +187,8 @@ func (f *finals) read(ctx context.Context, q question) (_ *finding, has parts, _
 	return finalIn(notes, q)
 }
 
-func finalIn(notes []fanout.Note, q question) (_ *finding, has parts, err error) {
-	var worded, gist *finding
+func finalIn(notes []fanout.Note, q question) (_ *finalGist, has parts, err error) {
+	var worded, gist *finalGist
 	for _, note := range notes {
 		switch {
 		case note.Value == nil:
@@ -213,7 +213,7 @@ func finalIn(notes []fanout.Note, q question) (_ *finding, has parts, err error)
 }
 
 // keep tries until a final is stored, and returns the one that stands: another process may have been first.
-func (f *finals) keep(ctx context.Context, q question, final finding) (*finding, error) {
+func (f *finals) keep(ctx context.Context, q question, final finalGist) (*finalGist, error) {
 	worded, badWorded := json.Marshal(final, encoding)
 	final.Sentence = ""
 	gist, badGist := json.Marshal(final, encoding)

@@ -168,7 +168,7 @@ func TestAFinalThatHasLostItsSentenceIsGivenWhileNothingCanBeStored(t *testing.T
 
 func TestARevisedVerdictShowsTheFinalOfEarlierRules(t *testing.T) {
 	f := newFinals(newFake())
-	settle := func(rules int, status verdict.Status, culprit string) (*verdict.Verdict, *finding) {
+	settle := func(rules int, status verdict.Status, culprit string) (*verdict.Verdict, *finalGist) {
 		v := &verdict.Verdict{RulesVersion: rules, Status: status, Digest: fmt.Sprint(rules, culprit), Reading: &verdict.Reading{Room: "7731"}}
 		v.Culprit = culprit
 		earlier, err := f.settle(t.Context(), v, time.Now())

@@ -34,9 +34,9 @@ func (s *Store) committed(ctx context.Context) (index uint64, sure bool) {
 }
 
 // readGivenUp reads a pack that is ahead of this copy. If the log has got that far, or in doubt, it fails with errAhead.
-func (s *Store) readGivenUp(ctx context.Context, cluster, id, lastCommit uint64) (reading, error) {
+func (s *Store) readGivenUp(ctx context.Context, cluster, id, lastCommit uint64) (packContents, error) {
 	if committed, sure := s.committed(ctx); !sure || committed >= lastCommit {
-		return reading{}, errAhead
+		return packContents{}, errAhead
 	}
 	r, err := s.readPackUpTo(ctx, cluster, id, lastCommit, nil)
 	for i := range r.extents {
@@ -46,7 +46,7 @@ func (s *Store) readGivenUp(ctx context.Context, cluster, id, lastCommit uint64)
 }
 
 // markGivenUp finds the extents of another history in a pack that this copy has passed. In doubt it fails with errAhead, so the copy waits.
-func (s *Store) markGivenUp(ctx context.Context, r *reading) error {
+func (s *Store) markGivenUp(ctx context.Context, r *packContents) error {
 	dropped, err := s.catalog.droppedLanes()
 	for i := 0; err == nil && i < len(r.extents); i++ {
 		// An extent that goes with its lane needs no judging.

@@ -17,8 +17,8 @@ import (
 // errAhead means that a pack holds a commit that this copy has not made yet.
 var errAhead = errors.New("the pack is ahead of this copy")
 
-// reading is what a pack was found to hold.
-type reading struct {
+// packContents is what a pack was found to hold.
+type packContents struct {
 	extents    []found
 	size       int64
 	version    string
@@ -29,18 +29,18 @@ type reading struct {
 }
 
 // isOf reports whether a reading is complete, and has the size and the head of a pack.
-func (r *reading) isOf(p pack) bool {
+func (r *packContents) isOf(p pack) bool {
 	return r.complete && r.size == p.size && (r.lastCommit == p.lastCommit || p.lastCommit == 0)
 }
 
 // readPack reads all of a pack, with keep as in packReader.extents. It fails only if the archive does not answer, or with errAhead.
 // A pack that the catalog has is never ahead, though it may be of commits that a vouch has given up.
-func (s *Store) readPack(ctx context.Context, cluster, id uint64, keep func(found) error) (reading, error) {
+func (s *Store) readPack(ctx context.Context, cluster, id uint64, keep func(found) error) (packContents, error) {
 	return s.readPackUpTo(ctx, cluster, id, s.packs.Load().byID[id].lastCommit, keep)
 }
 
 // readPackUpTo does not take a pack for ahead whose latest commit is one that the caller allows.
-func (s *Store) readPackUpTo(ctx context.Context, cluster, id, allowed uint64, keep func(found) error) (r reading, err error) {
+func (s *Store) readPackUpTo(ctx context.Context, cluster, id, allowed uint64, keep func(found) error) (r packContents, err error) {
 	key := s.packKey(cluster, id)
 	info, body, err := s.archive.objects.Get(ctx, key)
 	if err == nil {
@@ -67,7 +67,7 @@ func (s *Store) readPackUpTo(ctx context.Context, cluster, id, allowed uint64, k
 
 // salvage is readPack for a caller who wants all the blocks that can be had. Past a damaged head or index,
 // it goes on at the offsets that a catalog has for the extents that are read from the archive.
-func (s *Store) salvage(ctx context.Context, c *catalog, cluster, id uint64, keep func(found) error) (reading, error) {
+func (s *Store) salvage(ctx context.Context, c *catalog, cluster, id uint64, keep func(found) error) (packContents, error) {
 	r, err := s.readPack(ctx, cluster, id, keep)
 	if err != nil || r.complete || r.size == 0 {
 		return r, err
@@ -94,7 +94,7 @@ func (s *Store) salvage(ctx context.Context, c *catalog, cluster, id uint64, kee
 }
 
 // link records a new pack, and marks the blocks of this copy that it has been found to hold.
-func (s *Store) link(cluster, id uint64, r *reading, now int64) error {
+func (s *Store) link(cluster, id uint64, r *packContents, now int64) error {
 	return s.change(func() error {
 		dropped, err := s.catalog.droppedLanes()
 		if err != nil {
@@ -186,7 +186,7 @@ func (s *Store) match(f *found, own map[string]stored, pack uint64) (copies []st
 
 // release takes a pack's blocks off this copy's disk, as far as a fresh reading has found them whole.
 // The others lose their mark, and so go into a later pack.
-func (s *Store) release(id uint64, r *reading) error {
+func (s *Store) release(id uint64, r *packContents) error {
 	// A reader who misses a block in the segments must by then find it in the archive, so these are two edits.
 	var leaving []found
 	err := s.change(func() (err error) {
@@ -222,7 +222,7 @@ func (s *Store) release(id uint64, r *reading) error {
 }
 
 // turnRemote has the sound extents of a pack read from the archive from now on, and returns them.
-func (s *Store) turnRemote(id uint64, r *reading) (leaving []found, err error) {
+func (s *Store) turnRemote(id uint64, r *packContents) (leaving []found, err error) {
 	e, changed, sound := edit{}, map[uint64]segment{}, map[uint64]*found{}
 	visit := func(x extent) error {
 		if x.pack != id || x.state != mirrored && x.state != remote {

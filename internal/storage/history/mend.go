@@ -49,7 +49,7 @@ func (a *Archiver) mendAsAsked(ctx context.Context, id uint64, now int64) error 
 }
 
 // check reads a pack whose blocks this copy has, mends it if need be, and returns what it then holds.
-func (a *Archiver) check(ctx context.Context, id uint64, now int64) (reading, error) {
+func (a *Archiver) check(ctx context.Context, id uint64, now int64) (packContents, error) {
 	s, p := a.store, a.store.packs.Load().byID[id]
 	r, err := s.readPack(ctx, p.cluster, id, nil)
 	if err != nil || r.damage == nil && r.isOf(p) {

@@ -16,7 +16,7 @@ import (
 var errStranger = errors.New("is another pack than this copy knows by that name, and is left alone; the node has used another archive, so empty its data directory to have it rebuilt")
 
 // isStranger reports whether a reading is of another pack than the catalog's. Only what passed a checksum counts, so damage never makes it so.
-func (s *Store) isStranger(id uint64, r *reading) (stranger bool, err error) {
+func (s *Store) isStranger(id uint64, r *packContents) (stranger bool, err error) {
 	p := s.packs.Load().byID[id]
 	if r.lastCommit != 0 && p.lastCommit != 0 && r.lastCommit != p.lastCommit {
 		return true, nil

@@ -129,7 +129,7 @@ func (c *carrier) copyPack(ctx context.Context, w *frameWriter, id uint64, wante
 	var unread error
 	blank := map[uint64]bool{}
 	for try := 0; try < packReadings && len(copied)+len(blank) < wanted; try++ {
-		var r reading
+		var r packContents
 		var unwritten error
 		r, unread = c.salvageAside(ctx, p.cluster, id, func(f found) error {
 			if !copied[f.lane] {
@@ -200,10 +200,10 @@ func (c *carrier) spare(key, value []byte) ([]byte, error) {
 }
 
 // salvageAside is salvage, but returns when ctx ends, which a read from a mount that hangs does not.
-func (c *carrier) salvageAside(ctx context.Context, cluster, id uint64, keep func(found) error) (reading, error) {
+func (c *carrier) salvageAside(ctx context.Context, cluster, id uint64, keep func(found) error) (packContents, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var r reading
+	var r packContents
 	var failed error
 	sound := make(chan found)
 	go func() {
@@ -224,10 +224,10 @@ func (c *carrier) salvageAside(ctx context.Context, cluster, id uint64, keep fun
 			if !more {
 				return r, failed
 			} else if err := keep(f); err != nil {
-				return reading{}, err
+				return packContents{}, err
 			}
 		case <-ctx.Done():
-			return reading{}, ctx.Err()
+			return packContents{}, ctx.Err()
 		}
 	}
 }

@@ -8,12 +8,12 @@ import (
 	"example.com/freezeframe/internal/lib/varint"
 )
 
-// sheet is the sum of some lanes' counts, as it travels.
+// subtotal is the sum of some lanes' counts, as it travels.
 //
 // It has the senders' names; the fates, each as its status, its sequel and a list of casts; and a line for each relay, in order of name.
 // A line is the name and, as a string of bytes, the relay's shares: twice the number of a fate, plus one if a signed number
 // of sessions follows. Without that it is one session. All numbers are varints.
-type sheet []byte
+type subtotal []byte
 
 func appendShare(out []byte, fate uint32, sessions int32) []byte {
 	switch sessions {
@@ -25,7 +25,7 @@ func appendShare(out []byte, fate uint32, sessions int32) []byte {
 	return binary.AppendVarint(binary.AppendUvarint(out, uint64(fate)<<1|1), int64(sessions))
 }
 
-// fateList gives common numbers to the senders and fates of several counts or sheets. Its memory is reused.
+// fateList gives common numbers to the senders and fates of several counts or subtotals. Its memory is reused.
 type fateList struct {
 	count
 	guesses [1 << 12]uint32
@@ -108,8 +108,8 @@ type sortedShare struct {
 
 var spareAdders = sync.Pool{New: func() any { return new(adder) }}
 
-// sheetsOf adds up some counts.
-func sheetsOf(counts []*count) (sheets []sheet) {
+// subtotalsOf adds up some counts.
+func subtotalsOf(counts []*count) (subtotals []subtotal) {
 	for len(counts) > 0 {
 		var others []*count
 		alike := make([]*count, 0, len(counts))
@@ -121,13 +121,13 @@ func sheetsOf(counts []*count) (sheets []sheet) {
 			}
 		}
 		a := spareAdders.Get().(*adder)
-		sheets, counts = append(sheets, a.addUp(alike)), others
+		subtotals, counts = append(subtotals, a.addUp(alike)), others
 		spareAdders.Put(a)
 	}
-	return sheets
+	return subtotals
 }
 
-func (a *adder) addUp(counts []*count) sheet {
+func (a *adder) addUp(counts []*count) subtotal {
 	names, order := counts[0].relays.inOrder()
 	a.reset()
 	for _, c := range counts {
