@@ -147,11 +147,15 @@ func compareTotals(q Question, reads Seconds, totals []Tally) Control {
 func (s *survey) control(provider float64, tooSoon bool) Control {
 	mayAcquit := !tooSoon && s.hasStrangers() && s.someKeptStep() && !s.mayBeAPair()
 	switch {
-	case s.sparedNobody() && (s.onlyOwnFaultsEchoed() || s.unrest.wasAsUsual()):
+	case s.sparedNobody() && s.unrest.wasAsUsual():
+		return Confined
+	case s.sparedNobody() && s.onlyOwnFaultsEchoed() && !s.manyRelaysShowAProvider():
 		return Confined
 	case provider >= s.chanceToAcquit() && mayAcquit:
 		return Widespread
-	case s.othersFaredAlike(), s.fewRoomsBesideAProvider():
+	case s.boutsMet:
+		return Echoed
+	case s.othersFaredAlike(), s.fewRoomsBesideAProvider(), s.sparedNobody() && s.manyRelaysShowAProvider():
 		return s.doubt()
 	case s.sparedNobody() && provider < likelyChance:
 		return Confined
@@ -262,6 +266,19 @@ func (s *survey) fewRoomsBesideAProvider() bool {
 	// What spills over from a brief fault seems to single people out too.
 	singlesOut := inStep.singlesOut() && singledOneIn*inStep.singled >= inStep.troubled() && s.flicker < mostlySteady
 	return allOfAFew && singlesOut && min(inStep.share(), s.besideWorst(together).share()) >= quarter
+}
+
+// manyRelaysShowAProvider reports whether the trouble on many other relays rose too far to have spilled over, and not as that of a site does.
+// A lone room that is lost looks like a relay that failed outright, so the chances take any number of them for the accused one's site.
+// But a site's relays fail in the same second, and single nobody out.
+func (s *survey) manyRelaysShowAProvider() bool {
+	const tenth, singledOneIn, mostlySteady = 0.1, 5, 0.5
+	inStep := s.elsewhere(staggered)
+	roseFar := s.unrest.rise() >= tenth && s.unrest.rise()*s.unrest.witnesses > s.own.troubled()
+	straggled := 2*s.elsewhere(together).troubled() < inStep.troubled()
+	// What spills over from a brief fault seems to single people out too.
+	singledOut := singledOneIn*inStep.singled >= inStep.troubled() && s.flicker < mostlySteady
+	return roseFar && (straggled || singledOut)
 }
 
 // sparedNobody reports whether no more of the accused relay's people were spared than reports that straddle a second give.

@@ -47,6 +47,8 @@ func (t toll) troubled() float64 { return t.whole + t.singled }
 
 func (t toll) share() float64 { return t.troubled() / max(t.rooms, 1.0/shareUnits) }
 
+func (t toll) singledShare() float64 { return toll{rooms: t.rooms, singled: t.singled}.share() }
+
 func (t toll) isOutright() bool { return 100*t.share() >= outrightPercent }
 
 // upTo returns so much of the toll, with both its parts in proportion.
@@ -189,6 +191,8 @@ type survey struct {
 	flicker float64
 	others  []echo
 	unrest  unrest
+	// boutsMet says that the accused relay's toll is no more than its people's bad lines give by chance.
+	boutsMet bool
 }
 
 // surveyOf reads the totals of some seconds, among which are an episode's. It is nil if the accused relay has no votes in those.
@@ -233,7 +237,7 @@ func surveyOf(relay string, totals []Tally, reads, episode Seconds) *survey {
 			s.others = append(s.others, other.echoOf(rise, edges))
 		}
 	}
-	s.unrest = unrestOf(own, others, calmUntil, first, next)
+	s.unrest, s.boutsMet = unrestOf(own, others, calmUntil, first, next), boutsMayHaveMet(own, others, first, next)
 	return s
 }
 

@@ -1,6 +1,9 @@
 package relayvote
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // An echo is what one relay has beyond its usual trouble. A relay with a room or two is calm in most seconds, so all its trouble is
 // beyond the usual, however often it has some. Many such relays thus seem to echo any fault. Only taken together do they show what is usual.
@@ -9,54 +12,87 @@ import "slices"
 type unrest struct {
 	// during is that of the seconds in which the accused relay had failed.
 	during float64
-	// usual and least are the median and the lowest of the earlier seconds in which it was calm.
-	usual, least float64
+	// high and least are the upper quartile and the lowest of the earlier seconds in which it was calm.
+	high, least float64
+	// witnesses is the number of rooms of equal weight whose mean is as steady as this one. It is 0 if nothing was measured.
+	witnesses float64
 }
 
-// leastRestlessRelays are enough that one of them moves their mean but little.
-const leastRestlessRelays = 10
+const (
+	// leastRestlessRelays are enough that one of them moves their mean but little.
+	leastRestlessRelays = 10
+	// leastEarlierSeconds are so many that a staggered fault does not pass for what is usual.
+	leastEarlierSeconds = 2*(staggerSeconds+edgeSeconds) + 1
+)
 
 // unrestOf measures the unrest, given the accused relay's series, the second before which its fault had not begun, and its episode.
 // It is the zero value if there are too few relays or seconds to tell.
 func unrestOf(own series, others []series, calmUntil, first, next int) (u unrest) {
-	// A staggered fault, or one that comes in bouts, must not pass for what is usual.
-	const quarter, half, leastCalm = 0.25, 0.5, 2*(staggerSeconds+edgeSeconds) + 1
-	var calm, failed []float64
+	// Only seconds in which the accused relay was calm count, or a fault that comes in bouts would pass for what is usual.
+	const quarter, half = 0.25, 0.5
+	var calm []float64
+	var failed float64
 	for second := range own {
-		share, relays := meanShareAt(others, second)
+		share, relays, witnesses := meanShareAt(others, second)
 		switch here := own[second : second+1].mean().share(); {
 		case relays < leastRestlessRelays:
 		case second < calmUntil && here < quarter:
 			calm = append(calm, share)
 		case first <= second && second < next && here >= half:
-			failed = append(failed, share)
+			u.during, u.witnesses, failed = u.during+share, u.witnesses+witnesses, failed+1
 		}
 	}
-	if len(calm) < leastCalm || len(failed) == 0 {
+	if len(calm) < leastEarlierSeconds || failed == 0 {
 		return unrest{}
 	}
-	for _, share := range failed {
-		u.during += share / float64(len(failed))
-	}
 	slices.Sort(calm)
-	u.usual, u.least = calm[len(calm)/2], calm[0]
-	return u
+	return unrest{during: u.during / failed, high: calm[3*len(calm)/4], least: calm[0], witnesses: u.witnesses / failed}
 }
 
-// meanShareAt returns the mean troubled share in one second, and how many relays have reports of it.
-func meanShareAt(all []series, second int) (share float64, relays int) {
+// meanShareAt returns the mean troubled share in one second, how many relays have reports of it, and how many witnesses they are worth.
+func meanShareAt(all []series, second int) (share, relays, witnesses float64) {
+	var variance float64
 	for _, s := range all {
 		if c := s[second]; c.Total() > 0 {
 			share += float64(troubledUnits(c)) / float64(c.Total())
+			variance += shareUnits / float64(c.Total())
 			relays++
 		}
 	}
-	return share / float64(max(1, relays)), relays
+	if relays == 0 {
+		return 0, 0, 0
+	}
+	return share / relays, relays, relays * relays / variance
 }
 
-// wasAsUsual reports whether the trouble elsewhere less than doubled, and rose by less than it swings anyway.
-// The swing is measured downwards, where no earlier fault adds to it. Trouble that stands has none, and so hides no provider.
+// rise is the share of the other relays' people who were in trouble beyond those who often are.
+func (u unrest) rise() float64 { return u.during - u.high }
+
+// wasAsUsual reports whether the trouble elsewhere rose by no more than chance gives among so many rooms. Half a minute is too short
+// to show how far it can swing, so that is worked out from how much of it comes and goes. Trouble that stands hides no provider.
 func (u unrest) wasAsUsual() bool {
-	rise, swing := u.during-u.usual, 2*(u.usual-u.least)
-	return rise < min(u.usual, swing)
+	// Rooms are on several relays and fail in clumps, so four deviations are passed about once in 20,000 faults.
+	const deviations = 4
+	return u.witnesses > 0 && u.rise() < deviations*math.Sqrt((u.high-u.least)/u.witnesses)
+}
+
+// boutsMayHaveMet reports whether a short episode cost the accused relay no more than its own unrest gives, while bad lines are about on the others too.
+// Where many people have those, a few bouts in different rooms often begin and end together. No other relay echoes such a coincidence,
+// so the chances would convict. A relay that flaps is restless as well, but what spills over from it singles few people out.
+func boutsMayHaveMet(own series, others []series, first, next int) bool {
+	const restlessShare, mostByChance, othersOneIn = 0.03, 0.6, 4
+	earlier, during := own.sorted(0, first-edgeSeconds), own.during(first, next)
+	if len(earlier) < leastEarlierSeconds || next-first > LongestBoutSeconds || during.share() >= mostByChance {
+		return false
+	}
+	shareAt := func(rank int) float64 { return earlier[rank : rank+1].mean().share() }
+	here := unrest{during: during.share(), high: shareAt(3 * len(earlier) / 4), least: shareAt(0), witnesses: during.rooms}
+	if shareAt(len(earlier)/2) < restlessShare || !here.wasAsUsual() {
+		return false
+	}
+	elsewhere := make(series, len(own))
+	for _, other := range others {
+		AddCounts(elsewhere, other)
+	}
+	return othersOneIn*elsewhere.mean().singledShare() > earlier.mean().singledShare()
 }
