@@ -155,7 +155,9 @@ func (s *survey) control(provider float64, tooSoon bool) Control {
 		return Widespread
 	case s.boutsMet:
 		return Echoed
-	case s.othersFaredAlike(), s.fewRoomsBesideAProvider(), s.sparedNobody() && s.manyRelaysShowAProvider():
+	case s.othersFaredAlike(), s.fewRoomsBesideAProvider(), s.membersBesideAFilledRelay():
+		return s.doubt()
+	case s.sparedNobody() && s.manyRelaysShowAProvider():
 		return s.doubt()
 	case s.sparedNobody() && provider < likelyChance:
 		return Confined
@@ -214,10 +216,12 @@ func (t toll) hasMember() bool { return t.singled*shareUnits >= 0.5 }
 
 // onlyItsPeopleWereHit reports whether nobody elsewhere was singled out, and no more rooms were lost than the one that may have watched
 // a sender on the accused relay. A few calls are calm by chance, so the relay must also have lost more than a provider commonly takes.
+// A few meetings are not. The totals count no people, but a fault that hits most of them leaves few rooms whole only if the rooms are large.
 func (s *survey) onlyItsPeopleWereHit() bool {
-	const providersShare = 0.7
+	const providersShare, wholeOneIn = 0.7, 6
 	inStep := s.elsewhere(staggered)
-	return s.own.share() > providersShare && !inStep.hasMember() && math.Round(inStep.whole) <= 1
+	inMeetings := wholeOneIn*s.own.whole <= s.own.troubled()
+	return (inMeetings || s.own.share() > providersShare) && !inStep.hasMember() && math.Round(inStep.whole) <= 1
 }
 
 // hasStrangers reports whether the other relays have more rooms than the ticket's own, which may be spread over several.
@@ -266,6 +270,16 @@ func (s *survey) fewRoomsBesideAProvider() bool {
 	// What spills over from a brief fault seems to single people out too.
 	singlesOut := inStep.singlesOut() && singledOneIn*inStep.singled >= inStep.troubled() && s.flicker < mostlySteady
 	return allOfAFew && singlesOut && min(inStep.share(), s.besideWorst(together).share()) >= quarter
+}
+
+// membersBesideAFilledRelay reports whether the accused relay lost most of its people for long, while people in a few rooms elsewhere were singled out
+// for just those seconds. A provider that fills a relay and fails both ways takes nearly all its rooms, so the chances take it for an outage that spilled over.
+func (s *survey) membersBesideAFilledRelay() bool {
+	// Private trouble seldom begins and ends with a fault of longSeconds. Among more than fewRooms, some watch the accused relay's senders.
+	const half, longSeconds, steady, fewRooms = 0.5, 8, 0.3, 15
+	inStep := s.elsewhere(together)
+	hitMostForLong := s.own.rooms > byChanceRooms && s.own.share() >= half && s.seconds > longSeconds && s.flicker < steady
+	return hitMostForLong && leastControlRooms < inStep.rooms && inStep.rooms < fewRooms && inStep.singled >= leastSingled
 }
 
 // manyRelaysShowAProvider reports whether the trouble on many other relays rose too far to have spilled over, and not as that of a site does.

@@ -189,6 +189,8 @@ type survey struct {
 	// own is the accused relay's toll beyond the usual, and flicker that of its series.
 	own     toll
 	flicker float64
+	// seconds is the episode's length.
+	seconds int
 	others  []echo
 	unrest  unrest
 	// boutsMet says that the accused relay's toll is no more than its people's bad lines give by chance.
@@ -203,7 +205,7 @@ func surveyOf(relay string, totals []Tally, reads, episode Seconds) *survey {
 	}
 	own := series(totals[at].Counts)
 	first, next := int(episode.First-reads.First), int(episode.Next-reads.First)
-	s := &survey{own: own.during(first, next), flicker: own.flicker(first, next)}
+	s := &survey{own: own.during(first, next), flicker: own.flicker(first, next), seconds: episode.Len()}
 	if s.own.rooms == 0 {
 		return nil
 	}
