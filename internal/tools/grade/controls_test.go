@@ -18,6 +18,8 @@ func TestFleetsWhoseControlIsInDoubtBlameNobodyElse(t *testing.T) {
 		{"a TURN server stalls again and again on every relay", "turn-stalls", 9600028, 28},
 		{"a provider has two senders of a small room", "provider-fills-relay", 9600000, 5},
 		{"an office is four fifths of a webinar's viewers on a relay", "office-fills-room", 100026, 0},
+		{"bad lines on every relay have bouts that meet on one", "lines-chronic", 111, 2},
+		{"a provider has a sender in each of a relay's rooms, and a few people elsewhere", "provider-fills-busy-relay", 200139, 1},
 	} {
 		t.Run(c.situation, func(t *testing.T) {
 			t.Parallel()

@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"math"
 	"reflect"
+	"slices"
 	"testing"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/query/offline"
 	"example.com/freezeframe/internal/tools/sim/scenario"
-	"example.com/freezeframe/internal/tools/sim/truth"
 	"example.com/freezeframe/internal/tools/sim/world"
 	"example.com/freezeframe/report"
 )
@@ -179,49 +179,90 @@ func TestRareFaultsHaveTheReportsOfCommonOnes(t *testing.T) {
 	}
 }
 
-// holdTwins checks that two fleets leave the same reports, and that a ticket on them is told of a relay.
-func holdTwins(t *testing.T, rare, common *scenario.Scenario, asked truth.Ticket, relay string) {
+// twinFleet has so many rooms of a host who only speaks and some viewers, all untagged. Each room is on one relay, and then gets its faults.
+func twinFleet(t *testing.T, relays []string, viewers int, strike func(r *twinRoom, number int, relay string)) (first *twinRoom) {
 	t.Helper()
-	if !reflect.DeepEqual(reportsOf(rare), reportsOf(common)) {
+	for n, relay := range relays {
+		r := newTwinRoom(t)
+		r.Room.ID, r.People = fmt.Sprint("room-", n), append(r.viewers[:viewers:viewers], r.host)
+		r.host.Tracks, r.host.Stubborn, r.Room.Software.BooksGaps = r.host.Tracks[:1], true, true
+		move(relay, r.People...)
+		for _, p := range r.People {
+			p.Tags = ""
+		}
+		strike(r, n, relay)
+		if n == 0 {
+			first = r
+		} else {
+			first.Others = append(first.Others, r.Scenario)
+		}
+	}
+	return first
+}
+
+// verdictOnTwins checks that two fleets leave the same reports, and returns their first viewer's verdict.
+func verdictOnTwins(t *testing.T, one, other *twinRoom) *verdict.Verdict {
+	t.Helper()
+	if !reflect.DeepEqual(reportsOf(one.Scenario), reportsOf(other.Scenario)) {
 		t.Error("the two recordings differ")
 	}
-	replay := newReplay(common, offline.Options{})
-	if err := replay.until(math.MaxInt64); err != nil {
-		t.Fatal(err)
-	}
-	v, err := replay.judge(t.Context(), asked)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if v.Culprit != relay {
-		t.Errorf("[%s] %s The common fault must get its answer, relay %s", v.Branch, v.Sentence, relay)
-	}
+	return one.firstViewersVerdict(t)
 }
 
 // A site whose way in is congested loses what every sender sends to its relays. Only tags could point at a provider, and there are none.
 func TestAProviderThatHasEveryRoomsOnlySenderHasTheReportsOfAFailedSite(t *testing.T) {
 	t.Parallel()
-	fleet := func(site world.Site) *twinRoom {
-		var first *twinRoom
-		for n := range 24 {
-			r, relay := newTwinRoom(t), fmt.Sprint("r", n%3)
-			r.Room.ID, r.People = fmt.Sprint("room-", n), append(r.viewers[:3:3], r.host)
-			r.host.Tracks, r.host.Stubborn, r.Room.Software.BooksGaps = r.host.Tracks[:1], true, true
-			move(relay, r.People...)
-			for _, p := range r.People {
-				p.Tags = ""
-			}
-			r.strike(site, world.Loss, relay, r.host)
-			if n == 0 {
-				first = r
-			} else {
-				first.Others = append(first.Others, r.Scenario)
-			}
-		}
-		return first
+	besideLoneRooms := slices.Repeat([]string{"r0"}, 8)
+	for n := range 24 {
+		besideLoneRooms = append(besideLoneRooms, fmt.Sprint("lone-", n))
 	}
-	provider, site := fleet(world.Uplink), fleet(world.Ingress)
-	span := site.span().Widen(5000, 20_000)
-	asked := truth.Ticket{Room: site.Room.ID, Participant: site.viewers[0].Participant, From: span.From, To: span.To}
-	holdTwins(t, provider.Scenario, site.Scenario, asked, "r0")
+	for name, c := range map[string]struct {
+		relays []string
+		failed int
+	}{
+		"it has all three relays":                        {slices.Repeat([]string{"r0", "r1", "r2"}, 8), 24},
+		"it has one, and a third of those with one room": {besideLoneRooms, 16},
+	} {
+		fleet := func(site world.Site) *twinRoom {
+			return twinFleet(t, c.relays, 3, func(r *twinRoom, number int, relay string) {
+				if number < c.failed {
+					r.strike(site, world.Loss, relay, r.host)
+				}
+			})
+		}
+		if v := verdictOnTwins(t, fleet(world.Ingress), fleet(world.Uplink)); v.Culprit != "r0" {
+			t.Errorf("%s: [%s] %s The common fault must get its answer, relay r0", name, v.Branch, v.Sentence)
+		}
+	}
+}
+
+// Relays that lose packets for some of their clients in the same seconds leave the reports of a provider that has just those people.
+func TestRelaysThatFailSomePeopleHaveTheReportsOfAProvider(t *testing.T) {
+	t.Parallel()
+	besideFew := append(slices.Repeat([]string{"r0"}, 10), slices.Repeat([]string{"calm"}, 5)...)
+	for name, c := range map[string]struct {
+		relays       []string
+		viewers, hit int
+		want         verdict.Side
+	}{
+		"two relays fail some, as a provider does far more often":       {slices.Repeat([]string{"r0", "r1"}, 8), 6, 2, verdict.Viewer},
+		"a provider has most of one relay, and nobody in five meetings": {besideFew, 10, 8, verdict.Relay},
+		"a relay fails under half, beside five small rooms":             {besideFew, 5, 2, verdict.Inconclusive},
+	} {
+		fleet := func(byRelay bool) *twinRoom {
+			return twinFleet(t, c.relays, c.viewers, func(r *twinRoom, _ int, relay string) {
+				switch {
+				case relay == "calm":
+				case byRelay:
+					r.strikePart(relay, r.viewers[:c.hit])
+				default:
+					r.strike(world.Downlink, world.Loss, "", r.viewers[:c.hit]...)
+				}
+			})
+		}
+		v := verdictOnTwins(t, fleet(true), fleet(false))
+		if namesBoth := len(v.Suspects) == 2; v.Side != c.want || v.Side == verdict.Inconclusive && !namesBoth {
+			t.Errorf("%s: [%s] %s The side must be %s", name, v.Branch, v.Sentence, c.want)
+		}
+	}
 }
