@@ -47,7 +47,11 @@ func (t toll) troubled() float64 { return t.whole + t.singled }
 
 func (t toll) share() float64 { return t.troubled() / max(t.rooms, 1.0/shareUnits) }
 
-func (t toll) singledShare() float64 { return toll{rooms: t.rooms, singled: t.singled}.share() }
+// perRoom returns the toll of an average room.
+func (t toll) perRoom() toll {
+	rooms := max(t.rooms, 1.0/shareUnits)
+	return toll{1, t.whole / rooms, t.singled / rooms}
+}
 
 func (t toll) isOutright() bool { return 100*t.share() >= outrightPercent }
 

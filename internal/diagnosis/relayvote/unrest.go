@@ -78,7 +78,7 @@ func (u unrest) wasAsUsual() bool {
 
 // boutsMayHaveMet reports whether a short episode cost the accused relay no more than its own unrest gives, while bad lines are about on the others too.
 // Where many people have those, a few bouts in different rooms often begin and end together. No other relay echoes such a coincidence,
-// so the chances would convict. A relay that flaps is restless as well, but what spills over from it singles few people out.
+// so the chances would convict. A relay that flaps is restless as well, but what spills over from it singles few people out, and takes far fewer rooms.
 func boutsMayHaveMet(own series, others []series, first, next int) bool {
 	const restlessShare, mostByChance, othersOneIn = 0.03, 0.6, 4
 	earlier, during := own.sorted(0, first-edgeSeconds), own.during(first, next)
@@ -94,5 +94,7 @@ func boutsMayHaveMet(own series, others []series, first, next int) bool {
 	for _, other := range others {
 		AddCounts(elsewhere, other)
 	}
-	return othersOneIn*elsewhere.mean().singledShare() > earlier.mean().singledShare()
+	before, there := earlier.mean().perRoom(), elsewhere.mean().perRoom()
+	keptLosingSenders := 2*before.whole >= before.singled && before.whole > othersOneIn*there.whole
+	return othersOneIn*there.singled > before.singled && !keptLosingSenders
 }

@@ -41,13 +41,16 @@ func TestBoutsThatMeetByChanceConvictNoRelay(t *testing.T) {
 	for name, c := range map[string]struct {
 		// here and elsewhere are the rooms of a relay in which as many have a bout at any earlier time. Every other four seconds, twice as many rooms do.
 		here, elsewhere, roomsHit int
-		want                      Control
+		// lost is how many more rooms on the accused relay were lost as a whole all that time.
+		lost int
+		want Control
 	}{
-		"bad lines are on every relay":           {2, 2, 6, Echoed},
-		"and twice as common on the accused one": {2, 1, 6, Echoed},
-		"the relay fails its people in bouts":    {2, 0, 6, Confined},
-		"it fails some among calm lines":         {0, 0, 6, Confined},
-		"it fails far more than bad lines do":    {1, 1, 12, Confined},
+		"bad lines are on every relay":            {2, 2, 6, 0, Echoed},
+		"and twice as common on the accused one":  {2, 1, 6, 0, Echoed},
+		"the relay fails its people in bouts":     {2, 0, 6, 0, Confined},
+		"it keeps losing senders among bad lines": {2, 2, 6, 2, Confined},
+		"it fails some among calm lines":          {0, 0, 6, 0, Confined},
+		"it fails far more than bad lines do":     {1, 1, 12, 0, Confined},
 	} {
 		pieces := piecesOf([]fleet{{1, 12, c.roomsHit, 6, 30, 34}, {relays: 3, rooms: 12}})
 		for i, room := range pieces {
@@ -58,6 +61,8 @@ func TestBoutsThatMeetByChanceConvictNoRelay(t *testing.T) {
 			for second := range 28 {
 				if i%12 < rooms*(1+second/4%2) {
 					room.Counts[second] = Counts{Fine: 4, Hit: 6}
+				} else if accused && i >= 12-c.lost {
+					room.Counts[second] = Counts{Hit: 10}
 				}
 			}
 		}
