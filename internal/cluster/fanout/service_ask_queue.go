@@ -30,6 +30,9 @@ func queueFor(share *cpubudget.Share) *fairqueue.Queue {
 	return fairqueue.New(fairqueue.Limits{Places: places, Use: share.Use, Waiting: 4096, Wait: time.Second, Few: lanesAtOnce})
 }
 
+// TicketsAreBehind reports whether more questions wait for this process's cores than one request brings.
+func TicketsAreBehind() bool { return laneWork.Waiting() > lanesAtOnce }
+
 func (r *askRequest) queue() *fairqueue.Queue {
 	if r.apart() {
 		return dearWork

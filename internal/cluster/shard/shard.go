@@ -52,6 +52,8 @@ type Options struct {
 	Windows *WindowCache
 	// Sealing, if set, keeps seals from taking the cores from tickets.
 	Sealing *background.Turns
+	// TicketsAreBehind, if set, is asked when a period ends. Its seal may then wait for the next.
+	TicketsAreBehind func() bool
 	// Budget is nil if memory is no limit.
 	Budget *Budget
 	// Now is the wall clock. It serves only the estimate of what is owed.

@@ -5,7 +5,7 @@ import "time"
 // mostSkipped is the most periods in a row that pass without a seal.
 const mostSkipped = 4
 
-// skipping lets periods pass without a seal while seals are slow and reports are few.
+// skipping lets periods pass without a seal while seals are slow or tickets wait, and reports take little memory.
 //
 // Much of a seal's cost is by session and not by report, so a starved node would otherwise do little else, and its followers would
 // still be sealing at the next cut. A stretch grows only as large as one of a single period is when all is well, so memory does not.
@@ -29,6 +29,10 @@ func (k *skipping) cut(bytes, sessions int, length, period time.Duration) {
 func (k *skipping) sealed(took, period time.Duration) {
 	k.allowed = min(int(4*took/max(1, period)), mostSkipped)
 }
+
+// giveWay allows a skip for the sake of tickets. That puts work off past a storm's peak, and one seal of two periods costs
+// about a quarter less than two. A second skip would gain less, and make a longer burst.
+func (k *skipping) giveWay() { k.allowed = max(k.allowed, 1) }
 
 // due reports whether a stretch of so many bytes should be sealed now, given whether a period has ended.
 func (k *skipping) due(bytes int, ended bool) bool {

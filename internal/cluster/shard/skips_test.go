@@ -65,3 +65,16 @@ func TestASealThatWasPutOffIsDueAsSoonAsItsRoomIsFull(t *testing.T) {
 		t.Error("a stretch outgrows its room")
 	}
 }
+
+func TestASealGivesWayToTicketsOnlyWithinItsRoom(t *testing.T) {
+	const period, sessions = 10 * time.Second, 100
+	const room = sessions * usualPartBytes * 10
+	for bytes, wantSkip := range map[int]bool{room / 4: true, room: false} {
+		var k skipping
+		k.cut(bytes, sessions, period, period)
+		k.giveWay()
+		if skipped := !k.due(bytes, true); skipped != wantSkip {
+			t.Errorf("a period of %d bytes is skipped: %t, want %t", bytes, skipped, wantSkip)
+		}
+	}
+}

@@ -56,6 +56,13 @@ func New(limits Limits) *Queue {
 	return &Queue{limits: limits, tenants: map[string]*tenant{}, backlogged: map[*tenant]bool{}}
 }
 
+// Waiting counts the work that has no place.
+func (q *Queue) Waiting() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.waiting
+}
+
 // Pause gives up the work's place while it waits for something slow, and then queues for another, as urgent.
 // If it fails, the work must return.
 type Pause = func(wait func() error) error

@@ -227,7 +227,7 @@ func (n *Node) join(ctx, running context.Context, config Config) (err error) {
 		Machines: machines{
 			History: history.Options{Archive: n.archive, Stopping: running}, SealEvery: config.SealEvery, Shipper: blocks, Sealing: background.NewTurns(cpubudget.Seals),
 			Windows: shard.NewWindowCache(shard.WindowCacheBytes(debug.SetMemoryLimit(-1))), Budget: shard.NewBudget(debug.SetMemoryLimit(-1)), Now: config.Now, Damaged: n.damaged,
-			Asked: n.board.Asked, Awaited: n.board.Awaited,
+			Asked: n.board.Asked, Awaited: n.board.Awaited, TicketsAreBehind: fanout.TicketsAreBehind,
 		},
 	}
 	if config.Founder != nil {
