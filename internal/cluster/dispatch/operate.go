@@ -236,7 +236,7 @@ func (n *NodeStatus) advise(m *placement.Map, d *Description) {
 		n.SpeedPercent = int(math.Ceil(100 * d.Speed.Median))
 	}
 	if n.Slow {
-		n.Warnings = append(n.Warnings, fmt.Sprintf("it is slow: its machine has given it far less CPU than the other nodes get, so they do its work until it has been well for %.0f minutes", placement.WellFor.Minutes()))
+		n.Warnings = append(n.Warnings, fmt.Sprintf("it is slow: its machine has given it far less CPU than the other nodes get, so they do its work until it has been well for up to %.0f minutes", placement.WellFor.Minutes()))
 	}
 	if percent := m.PercentAfterDeath(n.Node); percent > placement.OverloadPercent {
 		n.Warnings = append(n.Warnings, fmt.Sprintf("if it dies, the zones leave its copies to so few nodes that one gets %d%% of the most that any holds now: add a node to its zone, or another zone", percent))

@@ -168,12 +168,14 @@ func (h *Host) direct(ctx context.Context) {
 			return
 		}
 		pause = directIdle
-		if m, _ := h.route.Map(); m.Unsettled() {
+		m, _ := h.route.Map()
+		if m.Unsettled() {
 			pause = directStarting
 		}
 		if g, err := h.group(placement.Directory); err != nil || !g.State().Leads {
 			clear(watchedSince)
-			surveyed = survey{}
+			surveyed = survey{speeds: surveyed.speeds}
+			surveyed.speeds.StandBy(m, time.Now())
 			continue
 		}
 		surveyed.refresh(ctx, h.route, h.config.Peers.Farthest() > 0)

@@ -12,8 +12,11 @@ import (
 // coding blocks, answering tickets, and being a hub. It keeps its votes, since a majority needs only its log. Copies are dear to move, so they wait.
 
 const (
-	// WellFor is how long a slow node must have been well to get its work back. Relieved of that, it may only seem to be.
+	// WellFor is the longest that a slow node must have been well to get its work back. Relieved of that, it may only seem to be.
 	WellFor = 5 * time.Minute
+	// A shared host often keeps a machine waiting for half a minute, and the other nodes should not do its work for long after.
+	// So a node that has been unhindered for firstReturn gets it back then. Each relapse makes that wait relapseFactor times as long.
+	firstReturn, relapseFactor = 20 * time.Second, 4
 	// shedAfter is how long it must not have been well before it gives up copies.
 	shedAfter = 10 * time.Minute
 )
@@ -29,13 +32,49 @@ type SlowNode struct {
 }
 
 // SpeedWatch decides which nodes are slow. Its zero value has seen none yet.
-type SpeedWatch struct{ slow map[NodeID]watched }
+type SpeedWatch struct {
+	slow   map[NodeID]watched
+	spells map[NodeID]spell
+}
 
-// watched has when a slow node was last seen to be well, and last not. Both begin as the time of the first look.
-type watched struct{ well, unwell time.Time }
+// watched has when a slow node was last seen to be well, last not, and last hindered. All begin as the time of the first look.
+type watched struct{ well, unwell, hindered time.Time }
+
+// spell is the latest time for which the map has called a node slow. It is forgotten WellFor after its end.
+type spell struct {
+	lasts bool
+	seen  time.Time
+	// returnAfter is how long the node must be unhindered to end it.
+	returnAfter time.Duration
+}
+
+// StandBy is called in place of Judge while another node leads the directory. A slow leader hands that over,
+// so its successor must know of the earlier spells, or the node would get its work back at once each time.
+func (w *SpeedWatch) StandBy(m *Map, now time.Time) {
+	w.slow = nil
+	w.noteSpells(m, now)
+}
+
+func (w *SpeedWatch) noteSpells(m *Map, now time.Time) {
+	before := w.spells
+	w.spells = map[NodeID]spell{}
+	for _, n := range m.Nodes {
+		s := before[n.ID]
+		if n.Slow && !s.lasts {
+			s.returnAfter = min(max(s.returnAfter*relapseFactor, firstReturn), WellFor)
+		}
+		if n.Slow {
+			s.seen = now
+		}
+		if s.lasts = n.Slow; now.Sub(s.seen) < WellFor {
+			w.spells[n.ID] = s
+		}
+	}
+}
 
 // Judge returns the slow nodes, the slowest first.
 func (w *SpeedWatch) Judge(m *Map, speeds Speeds, now time.Time) (slow []SlowNode) {
+	w.noteSpells(m, now)
 	var medians []float64
 	for _, n := range m.Nodes {
 		medians = append(medians, speeds[n.ID].Median)
@@ -43,13 +82,17 @@ func (w *SpeedWatch) Judge(m *Map, speeds Speeds, now time.Time) (slow []SlowNod
 	usual, before := cpuspeed.Usual(medians), w.slow
 	w.slow = map[NodeID]watched{}
 	for _, n := range m.Nodes {
-		speed, last := speeds[n.ID], cmp.Or(before[n.ID], watched{now, now})
+		speed, last := speeds[n.ID], cmp.Or(before[n.ID], watched{now, now, now})
 		if speed.Well(usual) {
 			last.well = now
 		} else {
 			last.unwell = now
 		}
-		if held := n.Slow && now.Sub(last.unwell) < WellFor; !held && !speed.Slow(usual) {
+		if !speed.Unhindered() {
+			last.hindered = now
+		}
+		recovered := now.Sub(last.unwell) >= WellFor || now.Sub(last.hindered) >= w.spells[n.ID].returnAfter
+		if held := n.Slow && !recovered; !held && !speed.Slow(usual) {
 			continue
 		}
 		found := SlowNode{ID: n.ID}

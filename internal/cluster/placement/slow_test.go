@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -60,7 +61,7 @@ func TestANodeIsSlowOnlyBesideOthersThatAreWell(t *testing.T) {
 	}
 }
 
-func TestASlowNodeGetsItsWorkBackOnlyOnceItHasLongBeenWell(t *testing.T) {
+func TestASlowNodeOnACrowdedMachineGetsItsWorkBackOnlyOnceItHasLongBeenWell(t *testing.T) {
 	m, watch, now := clusterOf(3), new(SpeedWatch), time.Unix(0, 0)
 	expect := func(what string, lasts time.Duration, speeds Speeds, want string) {
 		t.Helper()
@@ -75,7 +76,7 @@ func TestASlowNodeGetsItsWorkBackOnlyOnceItHasLongBeenWell(t *testing.T) {
 			}
 		}
 	}
-	well := steadySpeeds(1, 1, 1)
+	well := steadySpeeds(0.8, 0.8, 0.8)
 	expect("starved", time.Minute, steadySpeeds(0.1, 1, 1), "n00")
 	expect("well for a while", WellFor-time.Minute, well, "n00")
 	expect("near the limit", time.Hour, steadySpeeds(0.85, 1, 1), "n00")
@@ -84,6 +85,37 @@ func TestASlowNodeGetsItsWorkBackOnlyOnceItHasLongBeenWell(t *testing.T) {
 	expect("long well", time.Minute, well, "")
 	expect("starved again", time.Minute, steadySpeeds(0.1, 1, 1), "n00")
 	expect("another is starved in its place", time.Minute, steadySpeeds(1, 0.1, 1), "n01")
+}
+
+func TestAnUnhinderedNodeGetsItsWorkBackSoonButLaterAfterEachRelapse(t *testing.T) {
+	const surveyEvery = 5 * time.Second
+	m, now := clusterOf(3), time.Unix(0, 0)
+	// The slow node leads the directory whenever it may, so the watch that finds it slow is never the one that finds it well.
+	var own, successors SpeedWatch
+	survey := func(speed float64) {
+		leader, other := &own, &successors
+		if m.HasSlow() {
+			leader, other = other, leader
+		}
+		other.StandBy(m, now)
+		m = cmp.Or(m.Plan(Facts{Slow: leader.Judge(m, steadySpeeds(speed, 1, 1), now)}), m)
+		now = now.Add(surveyEvery)
+	}
+	for i, c := range []struct{ calmBefore, want time.Duration }{
+		{0, firstReturn}, {time.Minute, 4 * firstReturn}, {time.Minute, WellFor}, {time.Minute, WellFor}, {WellFor + time.Minute, firstReturn},
+	} {
+		for range c.calmBefore / surveyEvery {
+			survey(1)
+		}
+		survey(0.5)
+		var took time.Duration
+		for ; m.HasSlow() && took < time.Hour; took += surveyEvery {
+			survey(1)
+		}
+		if took != c.want+surveyEvery {
+			t.Errorf("spell %d lasted %v, want %v and one survey", i+1, took, c.want)
+		}
+	}
 }
 
 func TestNoNodeIsCalledSlowDuringAnUpgrade(t *testing.T) {

@@ -19,7 +19,7 @@ func TestEveryOtherSealGivesWayWhileTicketsAreBehind(t *testing.T) {
 	}))}, int64(start)
 	defer log.shard.Close()
 	sealsIn := func(periods int64) (seals int) {
-		for end := now + periods*period.Milliseconds(); now < end; now += 1000 {
+		for end := now + periods*period.Milliseconds(); now < end; now += time.Minute.Milliseconds() {
 			before := log.shard.Durable()
 			log.apply(tick(now))
 			log.shard.WaitForSeal()

@@ -25,3 +25,6 @@ func (s Speed) Slow(usual float64) bool { return s.Best > 0 && s.Best < slowBelo
 
 // Well reports whether it has been near the usual speed. A process may be neither slow nor well.
 func (s Speed) Well(usual float64) bool { return s.Median > wellAbove*usual }
+
+// Unhindered reports whether it has had nearly all that it wanted. That says more than Well, which on a crowded machine may be chance.
+func (s Speed) Unhindered() bool { return s.Well(1) }

@@ -1,6 +1,6 @@
 // Package cpuspeed measures how much of the CPU that it wants a process gets from its machine.
 //
-// A speed of 1 medians all of it, however busy the process keeps its own cores. It falls when something else
+// A speed of 1 means all of it, however busy the process keeps its own cores. It falls when something else
 // has them: a neighbour on the machine, the host of a virtual one, a container's quota, or a signal that stops the process.
 package cpuspeed
 
