@@ -47,6 +47,12 @@ func (t toll) troubled() float64 { return t.whole + t.singled }
 
 func (t toll) share() float64 { return t.troubled() / max(t.rooms, 1.0/shareUnits) }
 
+// perRoom returns the toll of an average room.
+func (t toll) perRoom() toll {
+	rooms := max(t.rooms, 1.0/shareUnits)
+	return toll{1, t.whole / rooms, t.singled / rooms}
+}
+
 func (t toll) isOutright() bool { return 100*t.share() >= outrightPercent }
 
 // upTo returns so much of the toll, with both its parts in proportion.
@@ -187,8 +193,12 @@ type survey struct {
 	// own is the accused relay's toll beyond the usual, and flicker that of its series.
 	own     toll
 	flicker float64
+	// seconds is the episode's length.
+	seconds int
 	others  []echo
 	unrest  unrest
+	// boutsMet says that the accused relay's toll is no more than its people's bad lines give by chance.
+	boutsMet bool
 }
 
 // surveyOf reads the totals of some seconds, among which are an episode's. It is nil if the accused relay has no votes in those.
@@ -199,7 +209,7 @@ func surveyOf(relay string, totals []Tally, reads, episode Seconds) *survey {
 	}
 	own := series(totals[at].Counts)
 	first, next := int(episode.First-reads.First), int(episode.Next-reads.First)
-	s := &survey{own: own.during(first, next), flicker: own.flicker(first, next)}
+	s := &survey{own: own.during(first, next), flicker: own.flicker(first, next), seconds: episode.Len()}
 	if s.own.rooms == 0 {
 		return nil
 	}
@@ -233,7 +243,7 @@ func surveyOf(relay string, totals []Tally, reads, episode Seconds) *survey {
 			s.others = append(s.others, other.echoOf(rise, edges))
 		}
 	}
-	s.unrest = unrestOf(own, others, calmUntil, first, next)
+	s.unrest, s.boutsMet = unrestOf(own, others, calmUntil, first, next), boutsMayHaveMet(own, others, first, next)
 	return s
 }
 
