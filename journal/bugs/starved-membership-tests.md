@@ -22,3 +22,20 @@ The first guess was a proposal that is never answered, or a client that is stuck
 The states that were read showed copies that had just started and were electing, or a leader that had just been found. None was stuck. The failed writes spanned a power cut of all the nodes, after which they needed 47 to 49 s to be ready, where they usually need about one. A write's minute also runs while the test keeps the nodes down.
 
 The test is unchanged, and needs a machine on which it takes under about 150 s.
+
+## One test starved the others
+
+**How it showed.** In a CI run on a crowded machine, four tests of the package gave up under the race detector. Two more runs failed here, each in other tests.
+
+**Cause.** The first guess was the machine again. But a run's timeline showed that its failures fell in the two minutes of `TestBacklogIsRefused`, whose three clusters are offered a megabyte five times a second each.
+Alone that takes 56 s of CPU under the race detector, 35 s of it in the kernel. Beside other clusters it slowed them and itself, and went on offering. The test of wrong clocks needs 4 s of CPU, and gave up after 112 s.
+
+**Fix.** Its cases run one at a time, before the parallel tests. No limit or workload changed.
+
+| with `-race -short` | cores | took | CPU | failed |
+| --- | --- | --- | --- | --- |
+| before | 5, shared with other tests | 328 s | 716 s | 2 tests |
+| after | 3 | 181 s | 318 s | none |
+| after | 2 | 202 s | 284 s | none |
+
+`TestForgetfulDiskDoesNotVote` had also read a node's reason for not being ready just once, before the node's first poll had been answered. It now waits for the reason, and fails at once if the node is ready.

@@ -174,8 +174,8 @@ func TestEveryMachineFailsAtOnce(t *testing.T) {
 	c.verify()
 }
 
+// It runs alone. Under the race detector its megabytes take so much of the process that the clusters of other tests stand still.
 func TestBacklogIsRefused(t *testing.T) {
-	t.Parallel()
 	for name, test := range map[string]struct {
 		slow []string
 		gap  time.Duration
@@ -186,7 +186,6 @@ func TestBacklogIsRefused(t *testing.T) {
 		"on the followers, growing slowly": {slow: []string{"n001", "n002"}, gap: 100 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			var hold sync.RWMutex
 			c := newCluster(t, 3, 1, func(n *node, config *membership.Config) {
 				config.Machines = lists{config.FS, func() error {
