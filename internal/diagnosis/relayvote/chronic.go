@@ -1,6 +1,7 @@
 package relayvote
 
 import (
+	"iter"
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/stat"
@@ -187,33 +188,70 @@ func (rooms burdens) uneven(bouts int64) bool {
 
 // Restless reports whether bouts began in a third of the rooms in some seconds.
 func (b *Bouts) Restless(period Seconds) bool {
-	c := b.in(period)
-	return c.Bouts >= leastPeriodBouts && 3*c.RoomsHit >= c.Rooms
+	var rooms, roomsHit, bouts int
+	for _, own := range b.began(period) {
+		n := own.total()
+		rooms, roomsHit, bouts = rooms+1, roomsHit+min(1, n), bouts+n
+	}
+	return bouts >= leastPeriodBouts && 3*roomsHit >= rooms
 }
 
-// in sums up the bouts that began in some seconds. A room counts if it reported on a third of them.
-func (b *Bouts) in(seconds Seconds) Chronic {
-	c := Chronic{Seconds: seconds}
-	var lengths, shares []int64
-	for r, room := range b.rooms {
-		counts := room.Within(seconds).Counts
-		if 3*len(counts) < seconds.Len() {
-			continue
+// boutLengths counts bouts by their seconds. A crowd has thousands, and each ticket goes through them for many stretches.
+type boutLengths [LongestBoutSeconds + 1]int
+
+func (l *boutLengths) total() (n int) {
+	for _, bouts := range l {
+		n += bouts
+	}
+	return n
+}
+
+// usualMost returns the seconds that nine bouts in ten last at most, or 0 if there are none.
+func (l *boutLengths) usualMost() int64 {
+	shorter := l.total() * 9 / 10
+	for seconds, bouts := range l {
+		if shorter -= bouts; shorter < 0 {
+			return int64(seconds)
 		}
-		bouts := 0
-		for _, one := range b.byRoom[r] {
-			if began := room.First + int64(one.first); seconds.First <= began && began < seconds.Next {
-				bouts, lengths = bouts+1, append(lengths, int64(one.next-one.first))
+	}
+	return 0
+}
+
+// began yields each room's counts in some seconds, and the bouts that began in them. A room counts if it reported on a third of them.
+func (b *Bouts) began(seconds Seconds) iter.Seq2[[]Counts, boutLengths] {
+	return func(yield func([]Counts, boutLengths) bool) {
+		for r, room := range b.rooms {
+			counts := room.Within(seconds).Counts
+			if 3*len(counts) < seconds.Len() {
+				continue
+			}
+			var own boutLengths
+			for _, one := range b.byRoom[r] {
+				if began := room.First + int64(one.first); seconds.First <= began && began < seconds.Next {
+					own[one.next-one.first]++
+				}
+			}
+			if !yield(counts, own) {
+				return
 			}
 		}
-		people := peopleIn(counts)
+	}
+}
+
+// in sums up the bouts that began in some seconds.
+func (b *Bouts) in(seconds Seconds) Chronic {
+	c := Chronic{Seconds: seconds}
+	var all boutLengths
+	var shares []int64
+	for counts, own := range b.began(seconds) {
+		bouts, people := own.total(), peopleIn(counts)
 		c.Add(Result{Rooms: 1, RoomsHit: min(1, bouts), Compared: people, Affected: min(people, bouts)})
-		c.Bouts, shares = c.Bouts+bouts, append(shares, troubledPermille(counts))
+		shares = append(shares, troubledPermille(counts))
+		for length, n := range own {
+			all[length] += n
+		}
 	}
-	if slices.Sort(lengths); len(lengths) > 0 {
-		c.LongBout = lengths[len(lengths)*9/10]
-	}
-	c.Permille = stat.Median(shares)
+	c.Bouts, c.LongBout, c.Permille = all.total(), all.usualMost(), stat.Median(shares)
 	return c
 }
 
