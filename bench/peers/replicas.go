@@ -240,7 +240,15 @@ func (r *replicas) registerInRoom(room string, clients []*client) error {
 	if err != nil {
 		return err
 	}
+	// A room lists some lanes before any session is placed in them, and a router would make those when it is asked.
+	known := max(1, r.rooms[room].Lanes)
 	r.rooms[room] = assigned.Room
+	for number := known; number < assigned.Room.Lanes; number++ {
+		id, name := r.lane(room, number)
+		if _, err := r.shards[id].control(command.KindRegister, &command.Register{Lane: name, Now: r.now, Floor: assigned.Room.Watermark}); err != nil {
+			return err
+		}
+	}
 	for i, place := range assigned.Places {
 		id, name := r.lane(room, place.Number)
 		if place.Number > 0 {
