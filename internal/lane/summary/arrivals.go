@@ -219,23 +219,27 @@ func (p *sections) cutsASecond(span clock.Span) (cuts bool) {
 
 func (p *sections) count(span clock.Span) (n int) {
 	p.eachSecond(func(second clock.Span, reports, from, to int) {
-		if second.Intersect(span) == second {
-			n += reports
-		} else if second.Overlaps(span) {
-			n += countStored(p.ends.Bytes()[from:to], second.From, span)
+		if !second.Overlaps(span) {
+			return
 		}
+		if span.To < second.To {
+			reports = storedBefore(p.ends.Bytes()[from:to], span.To-second.From)
+		}
+		if span.From > second.From {
+			reports -= storedBefore(p.ends.Bytes()[from:to], span.From-second.From)
+		}
+		n += reports
 	})
 	return n
 }
 
-func countStored(ends []byte, second int64, span clock.Span) (n int) {
+// storedBefore counts the reports that end before a ms of their second.
+func storedBefore(ends []byte, before int64) (n int) {
 	for ms, reports := range storedEnds(ends) {
-		if second+ms >= span.To {
+		if ms >= before {
 			break
 		}
-		if second+ms >= span.From {
-			n += reports
-		}
+		n += reports
 	}
 	return n
 }
@@ -244,11 +248,12 @@ func countStored(ends []byte, second int64, span clock.Span) (n int) {
 func storedEnds(ends []byte) iter.Seq2[int64, int] {
 	return func(yield func(int64, int) bool) {
 		var ms int64
-		for r := varint.NewReader(ends); r.More(); {
-			code := r.Uint()
+		for at := 0; at < len(ends); {
+			var code uint64
+			code, at = varint.At(ends, at)
 			repeats := code & (1<<repeatBits - 1)
 			if repeats == 0 {
-				repeats = r.Uint()
+				repeats, at = varint.At(ends, at)
 			}
 			ms += int64(code >> repeatBits)
 			if !yield(ms, int(repeats)) {
