@@ -47,12 +47,11 @@ type Config struct {
 
 // Client is safe for concurrent use. It spreads calls over the nodes in turn.
 type Client struct {
-	config Config
-	http   *http.Client
-	turn   atomic.Uint64
-	watch  watch
-	// answers counts each node's lasting answers.
-	answers map[string]*atomic.Uint64
+	config  Config
+	http    *http.Client
+	turn    atomic.Uint64
+	watch   watch
+	health  map[string]*nodeHealth
 	repeats retrybudget.Budget
 }
 
@@ -64,9 +63,9 @@ func New(config Config) *Client {
 	transport.ExpectContinueTimeout = callTimeout
 	// No route redirects. Following a proxy that does would turn an erasure into a GET of some page, and take that for success.
 	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	c := &Client{config: config, http: &http.Client{Transport: transport, CheckRedirect: stay}, watch: defaultWatch, answers: map[string]*atomic.Uint64{}}
+	c := &Client{config: config, http: &http.Client{Transport: transport, CheckRedirect: stay}, watch: defaultWatch, health: map[string]*nodeHealth{}}
 	for _, node := range config.URLs {
-		c.answers[node] = new(atomic.Uint64)
+		c.health[node] = new(nodeHealth)
 	}
 	return c
 }
@@ -183,9 +182,15 @@ func (c *Client) fetch(ctx context.Context, node string, r request) ([]byte, err
 	return io.ReadAll(body)
 }
 
-// nodes returns the nodes that the next call tries, in order.
-func (c *Client) nodes() []string {
+// nodes returns the nodes that the next call tries, in order. A silent node's turn is skipped, so the others share its calls evenly.
+func (c *Client) nodes(now time.Time) []string {
 	all, first := c.config.URLs, c.turn.Add(1)-1
+	for range all {
+		if c.health[all[first%uint64(len(all))]].takesTurn(now) {
+			break
+		}
+		first = c.turn.Add(1) - 1
+	}
 	chosen := make([]string, c.Tries())
 	for i := range chosen {
 		chosen[i] = all[(first+uint64(i))%uint64(len(all))]
@@ -206,31 +211,31 @@ func (c *Client) call(ctx context.Context, r request, patience time.Duration) ([
 		body []byte
 		err  error
 	}
-	nodes := c.nodes()
+	nodes := c.nodes(time.Now())
 	outcomes := make(chan outcome, len(nodes))
 	var refused, unreached error
-	var latest *atomic.Uint64 // the answers of the node that was asked last
+	var latest *nodeHealth // of the node that was asked last
 	var answers uint64
 	c.repeats.Earn()
 	for waiting, another := 0, true; waiting > 0 || another && len(nodes) > 0; {
 		if another && len(nodes) > 0 {
-			node, answered := nodes[0], c.answers[nodes[0]]
+			node, health := nodes[0], c.health[nodes[0]]
 			go func() {
 				body, err := c.fetch(ctx, node, r)
 				if err == nil || !Temporary(err) {
-					answered.Add(1)
+					health.noteAnswer()
 				}
 				outcomes <- outcome{body, err}
 			}()
-			nodes, waiting, latest = nodes[1:], waiting+1, answered
+			nodes, waiting, latest = nodes[1:], waiting+1, health
 		}
 		var impatient <-chan time.Time
 		if len(nodes) > 0 {
-			impatient, answers = time.After(patience), latest.Load()
+			impatient, answers = time.After(patience), latest.answered()
 		}
 		select {
 		case <-impatient:
-			another = latest.Load() == answers || c.repeats.Spend()
+			another = latest.findSilent(answers, time.Now()) || c.repeats.Spend()
 		case o := <-outcomes:
 			if o.err == nil || !Temporary(o.err) {
 				return o.body, o.err

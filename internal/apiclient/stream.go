@@ -20,7 +20,7 @@ var defaultWatch = watch{probeAfter: 2 * time.Second, probeWithin: 10 * time.Sec
 // stream returns the body of the first node that starts to answer. A body that is cut short, or stalls, ends in an error.
 func (c *Client) stream(ctx context.Context, r request) (io.ReadCloser, error) {
 	err := errNoNodes
-	for _, node := range c.nodes() {
+	for _, node := range c.nodes(time.Now()) {
 		s := &watchedStream{client: c, node: node}
 		s.ctx, s.end = context.WithCancelCause(ctx)
 		err = s.await(func() (err error) {
