@@ -102,6 +102,21 @@ In a room of under 200 on the relay, a few seconds often show too few in trouble
 On 20 new seeds from 13,003,000, the 3,209 tickets on chronic relays and on providers that fill one score the same with and without all this. So these changes mend rare scenes, and move no rate.
 The doubt about [a network that has all the senders](twin-worlds.md) changed none of 21,091 verdicts on providers, fleets and single rooms, from seed 13,000,000.
 
+## Bouts that meet
+
+Where many have bad lines, bouts in three rooms often begin and end together. No other relay echoes that, so the control convicted the relay.
+`boutsMayHaveMet` now holds a short episode against the relay's own earlier seconds, by the test of [a restless fleet](bugs/restless-fleet.md#the-doubts-that-remained). If it is within their swing and the other relays have bad lines too, the relay is in doubt, and a survey may still convict it.
+
+| the other relays must have | wrong verdicts mended, of about 130 | right convictions lost |
+| --- | --- | --- |
+| an eighth of the relay's trouble | 109 | about 300, on relays that drop bursts, refuse newcomers or are chronic |
+| half of it | 57 | 4 |
+| a quarter of its singled people | 99 | 7, and 36 more on the next draw |
+| that, and a quarter of its whole rooms if it keeps losing those | 106 of the 107 that the row above mends with that draw | 18 of those 43 |
+
+On 30 new untagged seeds from 14,200,000, wrong verdicts went from 5 to 1 of 3,501 in `lines-chronic`, and from 8 to 6 of 3,101 in `provider-chronic-fills-relay`. False incidents in the first went from 2 to 0.
+One right verdict was lost and one won. No count changed in `relay-chronic` or `shared-drops-bursts`.
+
 ## Wrong guesses
 
 - I took a fault in most rooms for a fault of most people. Counts name nobody, and one bad line in each room gives the same counts. My own look-alikes all spared some rooms, so they did not show that.
@@ -112,7 +127,7 @@ The doubt about [a network that has all the senders](twin-worlds.md) changed non
 ## What is left
 
 - If nearly all of one relay's people have bad lines and nobody else has, the reports are those of a chronic relay. `TestRareFaultsHaveTheReportsOfCommonOnes` shows the twins. A provider that has about half of a few rooms can come close to that by chance. Tags tell only in the ticket's own room, and an incident does not ask for them. In a room with many relays, few of the 48 witnesses are on the viewer's.
-- Where many have bad lines, bouts in several rooms can coincide and pass for one fault of the relay. That gave 19 of the 20 wrong blames in 4,151 tickets on `provider-chronic-fills-relay`, on seeds 100 to 139. No survey is asked of such a verdict.
+- Bouts that meet still get a relay blamed if the other relays have under a quarter of its bad lines, or if no control is read.
 - A viewer's own short fault on a chronic relay is taken for one of its bouts.
 - The first minute of such a fault is still put on the viewers, if the ticket's span ends there.
 - A host who only sends is told of no episode, as no single bout hits their audience.

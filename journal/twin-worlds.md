@@ -20,7 +20,8 @@ A test that asked for the rare world's answer was once kept as a known bug. No r
 | A sender who only speaks hides its loss | Its relay loses what it forwards | the brief's scene |
 
 One more is a whole fleet, and has a test of its own: a provider that has the only sender of every room, and loses what they send, leaves the reports of a site whose relays all lose packets on the way in.
-That holds only while the senders' tags do not name the provider.
+That holds only while the senders' tags do not name the provider. It also holds if the site is one relay and some that have a room each.
+Relays that fail some of their people in the same seconds have a test too. Two of them leave the reports of a provider, which is far commoner. A provider that has most of one relay and nobody elsewhere leaves those of that relay.
 
 **Two twins that were wrong.** Each had replaced a marked test, whose scene is now back and passes.
 

@@ -45,8 +45,35 @@ Grading the group took 52 s of CPU before and 51 s after.
 Before and after, the fleets' 5,063 tickets from 13,280,000 had the same counts. `shared-providers` lost 12 right verdicts of 5,956, all in one fleet, and had 3 wrong ones where 4.0.0 has 53.
 [The manual](../../docs/accuracy.md#against-release-400) has the cohorts. Before these changes, on 25 seeds from 13,200,000, they had 28 wrong verdicts of 32,364 where 4.0.0 had 21.
 
+## Meetings, and members beside a filled relay
+
+I saved the totals behind the controls of some 2,500 fleets, and tried each rule on those. On 300 seeds of `shared-few-controls`, the control convicted the relay for about one ticket in twelve on the provider, far more than the draws above show.
+In most of those fleets the provider failed both ways, so that nearly every room on the relay was hit as a whole.
+
+| option | on the saved totals | chosen |
+| --- | --- | --- |
+| Convict from 60% if nobody elsewhere was hit | 736 more right, and 126 tickets on providers exposed | no |
+| Convict from half if under a sixth of the trouble is in whole rooms | 772 and 26 | yes. That shows the rooms to be meetings, with no count of people in the totals |
+| Doubt a fault of over 8 s if over half a room's worth was singled out in step, in under 15 other rooms | 364 wrong verdicts fewer, and 135 right ones | yes |
+| The same from a quarter of a room | 867 and 745 | no. The simulator has as many such providers as relays, and real fleets have far fewer |
+| The same at any length, or beside up to 30 rooms | 420 and 226, or 528 and 973 | no |
+
+These are 120 untagged fleets of each kind from seed 14,100,000, drawn afterwards.
+
+| | before | after |
+| --- | --- | --- |
+| right, of 6,532 on the relay | 5,545 | 5,616 |
+| wrong, of the same | 4 | 4 |
+| right, of 9,737 on the provider | 3,890 | 3,889 |
+| wrong, of the same | 387 | 273 |
+| false incidents | 16 | 15 |
+
+No ticket's control changed on 14 such seeds of `shared-cohorts` and `shared-providers`, and no count of the wide mix on one.
+
+Two relays that fail some people in the same seconds were acquitted in none of 140 further fleets. In the one known fleet, two more relays had people singled out in step.
+`TestRelaysThatFailSomePeopleHaveTheReportsOfAProvider` shows that such relays leave the very reports of a provider, so a count of people could not have helped.
+
 ## What is left
 
-- The totals do not say how many people a room has. Five calm meetings are far better evidence than five calm calls, and a count of people would win more of the relay's verdicts back. It needs a new format of the totals.
-- A provider that fails both ways, and takes a sender of every room on a relay, still gets that relay blamed. So can one that has only a person or two in ten or more other rooms.
-- Two relays that fail some people in the same seconds can pass for a regional provider. One such fleet had 10 of the cohorts' 35 wrong verdicts.
+- The totals do not say which rooms have somebody on the accused relay. What spills over into those cannot be told from a provider's few members, and that causes most of the wrong verdicts that remain, and many of the doubts. It needs a new format of the totals.
+- So a provider that fails both ways, and takes a sender of every room on a relay, can still get that relay blamed. So can one that has only a person or two in ten or more other rooms.

@@ -6,7 +6,7 @@
 The 45 and 60 other relays thus showed an echo of 12 and 18%, and a provider had chances of 62 and 76%. Yet taken together they had 10 and 13% of their people in trouble during the fault, and 18% before it.
 This was no rare draw. Of 24 fleets in those two runs, eight had a control in which a provider had over 60%, and four had one that ended in doubt.
 
-**Fix.** `relayvote/unrest.go` compares the other relays as a whole with themselves, in the earlier seconds in which the accused one was calm. A relay that spared nobody is convicted if their trouble less than doubled, and rose by less than twice what it falls by anyway.
+**First fix.** `relayvote/unrest.go` compares the other relays as a whole with themselves, in the earlier seconds in which the accused one was calm. A relay that spared nobody was convicted if their trouble less than doubled, and rose by less than twice what it falls by anyway.
 That takes ten other relays and eleven calm seconds. Each relay weighs the same. Trouble that stands, an earlier outage and a provider that began sooner elsewhere do not pass for unrest.
 
 | option | why not, or why |
@@ -30,7 +30,50 @@ I therefore drew totals, 2,000 for each cell, after the limits were chosen. One 
 
 So in a restless fleet the fix does convict more relays for such a provider. The old doubt fell on the relay's own fault about as often as on the provider's, and so told nothing.
 
-**Tests.** `TestARelayIsBlamedInARestlessFleet` has both exports, and fails without the fix. `TestOnlyTroubleThatSwingsAnywayIsTakenForUnrest` has the limits.
 
-**What is left.** The table shows an older weakness: beside lone rooms, a provider that takes every host on one relay mostly gets it blamed, even in a calm fleet. I suspect `onlyOwnFaultsEchoed`, as any lone room that is hit has the marks of a fault of its own.
-A relay that spared some gets no help from the unrest. About 4 drawn relays in 1,000 stay in doubt, so the harness can still meet one.
+## The doubts that remained
+
+About 4 drawn relays in 1,000 stayed in doubt, so the harness could still fail by chance. To see why, I drew totals from a model of its workload: its live rooms, its past rooms and the other fleets, each at a phase of its own.
+That gave 112 doubts in 60,000 fleets. The harness's rooms fail in clumps, three seconds in ten. So the median of the earlier seconds was 3 to 11%, and an ordinary clump of 20 to 27% more than doubled it.
+
+Half a minute holds only three such clumps, and cannot show how far they swing. The limit is now worked out: the upper quartile of the earlier seconds, plus four binomial deviations of the trouble that comes and goes.
+Relays with many rooms count as more witnesses, so a large fleet's limit is narrow.
+
+| the rise is measured from | deviations that 1 fleet in 10,000 passes | those of a provider of 35%, staggered, in a restless fleet |
+| --- | --- | --- |
+| the mean | 4.7 | 5.3 |
+| **the upper quartile** | 3.6 | 4.0 |
+| the 85th percentile | 3.0 | 3.3 |
+| the worst second | 1.6 | 2.1 |
+
+They separate about equally well. The quartile is the highest that an earlier outage of a few seconds does not move.
+On new seeds from 14,000,000, the 112 doubts became 3. The ten fleets of two real runs had 0.4 deviations at most.
+
+## A provider beside lone rooms
+
+I had suspected `onlyOwnFaultsEchoed`, and that was only half of it. Where it did not hold, the chances convicted too: a lone room that is lost is a relay that failed outright, so any number of them pass for the accused one's site.
+But a site's relays fail in the same second and single nobody out. `manyRelaysShowAProvider` now leaves a doubt if the rise is beyond the unrest, a tenth and what can spill over, and it either straggles or singles people out.
+
+These are 300 new draws for each cell, from seed 14,000,000. The generator is another than above: its faults last 4 to 17 s. The cells are the share convicted, before and after.
+
+| cause | 3% of the lone rooms are in trouble anyway | 22% are |
+| --- | --- | --- |
+| the relay, whose senders 0 or 4 lone rooms watch | 100, 100% | 100, 100% |
+| the same with 9 | 100, 100% | 100, 99% |
+| the same with 16 | 100, 100% | 100, 95% |
+| a provider that has a tenth elsewhere and fails both ways, in step | 85, 68% | 100, 96% |
+| a fifth | 72, 18% | 100, 56% |
+| 35%, staggered | 78, 3% | 100, 25% |
+| a provider that fails only hosts, a fifth of them, staggered | 98, 83% | 100, 95% |
+| 35%, staggered | 92, 63% | 100, 72% |
+| a tenth to 35%, in step | 100, 100% | 100, 99 to 100% |
+
+The last row is the [twin](../twin-worlds.md) of a failed site. Counting the rise in all rooms, and not in witnesses, convicted fewer providers. But it overstates the rise beside a few large relays, and doubted more true relays, so it went.
+
+**Tests.** `TestARelayIsBlamedInARestlessFleet` has both exports. `TestOnlyTroubleThatSwingsAnywayIsTakenForUnrest` has the limits, and now takes a doubling among 35 lone rooms for chance.
+The scene of `TestControls` in which 20 lone rooms fail around the relay now has the earlier unrest of the fleets that it stands for. Without any, it is a provider's.
+
+## What is left
+
+A provider that has a tenth of the other rooms, or one that fails only hosts, still mostly gets the relay blamed. Its trouble is within what spills over or swings anyway.
+A relay that spared some gets no help from the unrest, and nor does one beside under ten others.
