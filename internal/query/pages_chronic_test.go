@@ -3,7 +3,6 @@ package query_test
 import (
 	"testing"
 
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/tools/sim/scenario"
 )
 
@@ -38,11 +37,8 @@ func TestAChronicRelaysListAgreesWithVerdictsOnTheHardestScenes(t *testing.T) {
 	}
 }
 
-// The juror's ticket and the brief one judge the relay by different stretches.
+// The juror's ticket has the relay in doubt by four senders' streams, and not by a fifth's, which cost less.
 func TestABoutThatOnlyABriefTicketGivesToAChronicRelayIsNotListedAsTheViewersOwn(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expect(t, "is listed as the viewer's own") {
-		return
-	}
 	checkScenario(t, orPanic(scenario.Select("relay-chronic"))[0].Build(13002021, scenario.Options{Rooms: scenario.MinRooms}))
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/tools/sim/scenario"
 )
@@ -31,13 +30,26 @@ func TestWhereFaultsOverlapALargeRoomsListAndFilesHaveWhatAnybodyIsTold(t *testi
 	}
 }
 
-// A sender's uplink fails in the last seconds of a relay's fault. Some on that relay are told of both, and some only of one.
+// A sender's uplink fails as their relay's fault ends. Those on that relay are told of both, also one whose own downlink is bad throughout.
 func TestALargeRoomsFileFollowsAVerdictThatDiffersFromItsNeighbours(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expect(t, "in the file of") {
-		return
-	}
 	checkLargeRoom(t, orPanic(scenario.Select("relay-and-uplink"))[0].Build(10, scenario.Options{Size: 1100}))
+}
+
+func TestALossThatTwoFaultsReachGoesWhereMostNeighboursTicketsPutIt(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		situation, kind string
+		seed            uint64
+	}{
+		{"one juror's own fault misleads their ticket", "two-relays", 14100006},
+		{"the relay's first juror tells nothing of one sender", "relay-and-uplink", 14100002},
+	} {
+		t.Run(c.situation, func(t *testing.T) {
+			t.Parallel()
+			checkLargeRoom(t, orPanic(scenario.Select(c.kind))[0].Build(c.seed, scenario.Options{Size: 1100}))
+		})
+	}
 }
 
 func checkLargeRoom(t *testing.T, sc *scenario.Scenario) {

@@ -33,7 +33,8 @@ type Phase struct {
 
 // phasesOf returns an episode's phases, or nil if it has the marks of one fault.
 func (q *Search) phasesOf(h *Group, s *Episode) []*Episode {
-	if s.part != entire || s.Surrounds || s.Link.Relay == "" || s.Coarse || s.Doubtful || s.Hint || s.Link.Moved || s.Link.Arrived || s.Reconnected || s.CoreSpan().Length() < 2*phaseMs {
+	viewersSharedPart := s.part == sharedPart && s.Viewer != nil
+	if s.part != entire && !viewersSharedPart || s.Surrounds || s.Link.Relay == "" || s.Coarse || s.Doubtful || s.Hint || s.Link.Moved || s.Link.Arrived || s.Reconnected || s.CoreSpan().Length() < 2*phaseMs {
 		return nil
 	}
 	// Speech dates an episode, but fits through many a cap. Such a cap is then a part of the episode that only the sender's reports date.
@@ -42,6 +43,9 @@ func (q *Search) phasesOf(h *Group, s *Episode) []*Episode {
 	encoder, decoder := q.bySendersEncoder(s), s.byViewersDecoder(arrival)
 	failed := unite(slices.Concat(arrival.with, arrival.without, encoder.with, decoder.with, s.frozenAudience())).bridge(twoReportsMs)
 	line, queue := q.bySendersLine(s, arrival)
+	if viewersSharedPart && line.stretches(failed) == nil {
+		return nil // the viewer's own fault blurs all other marks
+	}
 	audience, everybody := h.byAudience(s)
 	// Nobody is spared an outage of the sender's. A witness only seems so while their tile is hidden, or the sender is silent.
 	audience.without = audience.without.minus(q.bookedOutages(s))
@@ -155,7 +159,7 @@ func (s *Episode) narrowTo(span clock.Span) {
 // piece returns what the episode lost in a span, which is yet to be described.
 func (s *Episode) piece(span clock.Span) *Episode {
 	p := &Episode{
-		From: s.From, Viewer: s.Viewer, viewings: s.viewings, Phase: s.Phase,
+		From: s.From, Viewer: s.Viewer, viewings: s.viewings, Phase: s.Phase, part: s.part,
 		Link: s.Link, ErrMs: s.ErrMs, lone: s.lone, older: s.older, seconds: s.seconds,
 	}
 	if s.Viewer == nil {

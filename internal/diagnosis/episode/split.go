@@ -30,6 +30,9 @@ func (q *Search) SplitOverlaps(groups []*Group) (split bool) {
 			parts := h.partsOf(s)
 			if parts == nil {
 				parts = q.phasesOf(h, s)
+			} else if phases := q.phasesOf(h, parts[0]); len(phases) > 1 {
+				// What the witnesses shared may itself be two faults, as it is in their own verdicts.
+				parts = slices.Replace(parts, 0, 1, phases...)
 			}
 			for _, p := range parts {
 				if p.spansAnother {

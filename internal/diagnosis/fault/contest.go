@@ -13,6 +13,9 @@ import (
 // sliverMs of loss beside a fault's may be the error of two datings. More is another fault.
 const sliverMs = 2500
 
+// momentMs is too little of a loss to be anybody's episode.
+const momentMs = episode.NoticeMs / 2
+
 // Ground is why a fault gets a loss. Of several faults, the one with the best gets it.
 type Ground uint8
 
@@ -133,39 +136,51 @@ func (c *Contest) appendShares(shares []Share, v *Viewer, l episode.Loss) []Shar
 		piece := Share{Loss: l, Fault: None}
 		piece.Span = clock.Span{From: cuts[n-1], To: cuts[n]}
 		piece.LostMs = l.LostMs * piece.Span.Length() / l.Span.Length()
+		var best bid
 		for _, i := range near {
-			if ground := c.groundOf(i, v, l.From, piece.Span); c.beats(i, ground, &piece) {
-				piece.Fault, piece.Ground = i, ground
+			if b := c.bidOf(i, v, l.From, piece.Span); b.beats(best) {
+				piece.Fault, piece.Ground, best = i, b.ground, b
 			}
+		}
+		// Neighbours date a change a little differently, and the moment between two of their dates is no other fault.
+		if n > 1 && best.ground == Neighbour && piece.Span.Length() < momentMs && shares[len(shares)-1].Ground == Neighbour {
+			piece.Fault = shares[len(shares)-1].Fault
 		}
 		shares = append(shares, piece)
 	}
 	return shares
 }
 
-// beats reports whether a fault takes a piece from the one that has it. On equal grounds the briefer fault does, as a long one may have lulls.
-func (c *Contest) beats(fault int, ground Ground, piece *Share) bool {
-	if ground == NoGround || ground != piece.Ground {
-		return ground > piece.Ground
-	}
-	return c.faults[fault].Span.Length() < c.faults[piece.Fault].Span.Length()
+// bid is how strong a fault's case for a piece of loss is.
+type bid struct {
+	ground Ground
+	// neighbours is how many of their claims are on it, and faultMs how long the fault was.
+	neighbours int
+	faultMs    int64
 }
 
-func (c *Contest) groundOf(fault int, v *Viewer, from string, during clock.Span) (best Ground) {
+// beats reports whether a bid takes a piece from another. Where neighbours' tickets differ, the viewer's is likeliest to say what most do.
+// Failing that, the briefer fault wins, as a long one may have lulls.
+func (b bid) beats(other bid) bool {
+	return b.ground != NoGround && cmp.Or(cmp.Compare(b.ground, other.ground), cmp.Compare(b.neighbours, other.neighbours), cmp.Compare(other.faultMs, b.faultMs)) > 0
+}
+
+func (c *Contest) bidOf(fault int, v *Viewer, from string, during clock.Span) bid {
 	f := &c.faults[fault]
+	b := bid{faultMs: f.Span.Length()}
 	for _, claim := range c.claims[fault][from] {
 		switch {
 		case !claim.Span.Overlaps(during):
 		case claim.Participant == v.Participant:
-			return Own
+			return bid{ground: Own, faultMs: b.faultMs}
 		case !claim.Alone && v.wasOn(claim.Feed.Relay, claim.Span):
-			best = Neighbour
+			b.ground, b.neighbours = Neighbour, b.neighbours+1
 		}
 	}
-	if best == NoGround && f.Span.Overlaps(during) && c.reaches(fault, v, from) {
-		return Reaches
+	if b.ground == NoGround && f.Span.Overlaps(during) && c.reaches(fault, v, from) {
+		b.ground = Reaches
 	}
-	return best
+	return b
 }
 
 // reaches reports whether a fault lay on the way of a sender's streams to a viewer.

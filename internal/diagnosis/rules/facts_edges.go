@@ -34,17 +34,31 @@ func sendersFaultCameFirst(f *facts) bool {
 	return first.hit >= episode.Several && first.most()
 }
 
-// uplinkMayBeASecondFault: the sender's line may have failed, and the viewer is out of reach of what its relay does to its own viewers.
+// uplinkMayBeASecondFault: the sender's line may have failed, and the episode is more than what its relay does to its own viewers.
 func uplinkMayBeASecondFault(f *facts) bool {
 	// A line that fails can hold its sender's reports up.
 	lineMayHaveFailed := sendersLineFailed(f) || !f.sender.Complete
-	return senderOnOtherRelay(f) && lineMayHaveFailed
+	return lineMayHaveFailed && (senderOnOtherRelay(f) || phaseReachedOtherRelays(f))
+}
+
+// phaseReachedOtherRelays: the episode is cut from a longer one, and only in this part did those on other relays lose the sender too.
+func phaseReachedOtherRelays(f *facts) bool {
+	return (f.HiddenStart || f.HiddenEnd) && hitOnSeveralRelays(f)
 }
 
 // sendersFaultRanAlone: for some seconds of the episode, most of that sample lost this sender while they got the others well.
 // It does not matter whether those came before the relay's failure, after it or between its bouts.
 func sendersFaultRanAlone(f *facts) bool {
 	return f.mostTimesPass(func(aloneMs, _ int64) bool { return aloneMs > sameStartMs })
+}
+
+// sendersFaultOutlastedALull: most of that sample have a report in which they lost this sender, and the others' speech came whole.
+// One fault takes all streams at once, so only a few viewers' reports would end between its first losses.
+// Speech shows a lull between two bouts that is too brief for the pictures to recover in.
+func sendersFaultOutlastedALull(f *facts) bool {
+	return f.mostOfTheSample(func(reports []account.Placed) bool {
+		return slices.ContainsFunc(reports, func(r account.Placed) bool { return f.lostOnlyTheSender(r) || f.lostOnlyTheSendersSpeech(r) })
+	})
 }
 
 // sendersFaultRanMostlyAlone: it did so for far longer than they lost the others, so the uplink cost more even if the relay took that time over.
@@ -55,22 +69,29 @@ func sendersFaultRanMostlyAlone(f *facts) bool {
 
 // mostTimesPass holds each of the sample to a test of how long in the episode they lost only this sender, and how long the others.
 func (f *facts) mostTimesPass(passes func(aloneMs, othersMs int64) bool) bool {
-	if !uplinkMayBeASecondFault(f) {
-		return false
-	}
-	var sample votes
-	for _, p := range f.peerLinks(f.sender.Relay) {
+	return f.mostOfTheSample(func(reports []account.Placed) bool {
 		var aloneMs, othersMs int64
-		for _, r := range f.fromTheStart(p.Reports()) {
+		for _, r := range reports {
 			switch {
-			case r.Interval().From >= f.CoreSpan().To:
 			case f.lostOnlyTheSender(r):
 				aloneMs += r.Interval().Length()
 			case f.lostTheOthers(r):
 				othersMs += r.Interval().Length()
 			}
 		}
-		if passes(aloneMs, othersMs) {
+		return passes(aloneMs, othersMs)
+	})
+}
+
+// mostOfTheSample holds each of the sample's reports on the episode to a test, if the uplink may be a second fault.
+func (f *facts) mostOfTheSample(passes func([]account.Placed) bool) bool {
+	if !uplinkMayBeASecondFault(f) {
+		return false
+	}
+	var sample votes
+	for _, p := range f.peerLinks(f.sender.Relay) {
+		later := func(r account.Placed) bool { return r.Interval().From >= f.CoreSpan().To }
+		if passes(slices.DeleteFunc(f.fromTheStart(p.Reports()), later)) {
 			sample.hit++
 		} else {
 			sample.spared++
@@ -178,6 +199,27 @@ func (f *facts) lostTheOthers(r account.Placed) bool {
 func (f *facts) lostOnlyTheSender(r account.Placed) bool {
 	own, others := signsIn(&r, func(from string) bool { return from == f.From }), signsIn(&r, func(from string) bool { return from != f.From })
 	return own.hit > 0 && others.hit == 0 && others.spared > 0
+}
+
+// lostOnlyTheSendersSpeech reports whether far more than a hiccup of this sender's speech was lost, while others were heard, and none of them was hurt.
+func (f *facts) lostOnlyTheSendersSpeech(r account.Placed) bool {
+	var lost, othersHeard bool
+	for i := range r.Received {
+		t := &r.Received[i]
+		if t.Kind != report.Audio || t.EverPaused() || !t.ConcealedMs.Known() {
+			continue
+		}
+		sample := symptom.Of(t, r.Interval().Length())
+		switch sign, ms := sample.Read(); {
+		case t.From == f.From:
+			lost = lost || sign == symptom.Hurt && ms >= 2*symptom.HiccupMs
+		case sign == symptom.Hurt, sign == symptom.Lossy:
+			return false
+		case sign != symptom.Quiet:
+			othersHeard = othersHeard || 2*1000*sample.Got() >= symptom.OrdinaryAudioPPS*sample.Dur
+		}
+	}
+	return lost && othersHeard
 }
 
 // signsIn counts a report's tracks of some senders that lost many packets or all, against those that lost next to none.

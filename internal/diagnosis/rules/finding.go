@@ -304,7 +304,7 @@ func (f *finding) yieldsTo(other *finding) bool {
 		// A person's own reports date a fault more exactly than their audience's counts, which acquitted the relay.
 		return ownTicket(f.facts) && accused.rule == ruleRelayRooms && accused.Blame == rival(f.facts) && viewerLostOwnPackets(other.facts)
 	}
-	return cost > own && other.rule == ruleContested
+	return cost > own && (other.rule == ruleContested || other.branch == branchChronic)
 }
 
 // precedence says which of a fault's findings speaks for it.
@@ -368,6 +368,9 @@ func (f *finding) covers(other *finding) bool {
 		return false
 	case f.span.Intersect(other.span).Length() < firstMomentMs && other.cost(clock.Always) > 2*f.costliestEpisode(clock.Always):
 		// A fault does not settle a far worse episode that only borders on it.
+		return false
+	case f.Side == verdict.Relay && other.rule == ruleSenderApart && 2*f.span.Intersect(other.span).Length() < other.span.Length():
+		// A relay's failure does not settle a sender's loss that has other marks, and lies mostly beside it.
 		return false
 	case other.rule == ruleFewerFrames && f.Side != verdict.Sender:
 		// No fault further on accounts for frames that were never made.

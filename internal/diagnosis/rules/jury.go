@@ -30,6 +30,8 @@ const (
 	spareWitnesses, mostSpare = 4000, 32
 	// A thorough search spends contestedWitnesses more in the same way, on those whose losses two faults contend for.
 	contestedWitnesses, mostContested = 30_000, 200
+	// In a crowd it spends mostContestedInACrowd, and only where no ticket has divided a relay's losses.
+	mostContestedInACrowd = 6
 	// mostSendersHeard bounds the senders' own tickets, which are the dearest.
 	mostSendersHeard = 4
 )
@@ -98,10 +100,19 @@ func (in Inquiry) hear(leads []*Lead, audience int, call func([]*Lead) error) ([
 			return nil, err
 		}
 	}
-	if in.Thorough && audience < crowdedRoom {
+	contested := j.cases
+	switch {
+	case !in.Thorough:
+	case audience < crowdedRoom:
 		j.spare += min(mostContested, contestedWitnesses/max(1, audience))
+	default:
+		contested = j.undivided()
+		j.spare = min(jurorsPerLead*len(contested), mostContestedInACrowd)
+		if err := call(uncalled(contested)); err != nil {
+			return nil, err
+		}
 	}
-	err := j.sit(slices.Concat(j.sendersInDoubt(), j.contested()))
+	err := j.sit(slices.Concat(j.sendersInDoubt(), j.contested(contested)))
 	return j.withoutOutvoted(), err
 }
 
@@ -295,11 +306,24 @@ func (j *jury) sendersInDoubt() (jurors []juror) {
 	return jurors
 }
 
-// contested returns as many as can be afforded of those whose losses no neighbour's ticket settles: they lie in the time
-// of two faults, or of one in doubt. Their verdicts may differ by what their browsers count.
-func (j *jury) contested() (jurors []juror) {
+// undivided returns the cases on a failing relay that lost a sender to whom another fault reached too, and whom no neighbour's ticket tells of.
+func (j *jury) undivided() []*leadCase {
+	faults := blamedIn(j.heard)
+	contest := fault.NewContest(faults)
+	return slices.DeleteFunc(slices.Clone(j.cases), func(c *leadCase) bool {
+		ownRelayFailed := slices.ContainsFunc(faults, func(f fault.Fault) bool { return f.Relay == c.Relay && f.Span.Overlaps(c.Span) })
+		givenAway := slices.ContainsFunc(c.sharesIn(contest), func(s fault.Share) bool {
+			return s.Ground == fault.Reaches && faults[s.Fault].Relay != c.Relay && s.Span.Length() > episode.LullMs
+		})
+		return !ownRelayFailed || !givenAway
+	})
+}
+
+// contested returns, of some cases' people, as many as can be afforded of those whose losses no neighbour's ticket settles: they lie
+// in the time of two faults, or of one in doubt. Their verdicts may differ by what their browsers count.
+func (j *jury) contested(cases []*leadCase) (jurors []juror) {
 	found := FaultsIn(j.heard)
-	cases := slices.DeleteFunc(slices.Clone(j.cases), func(c *leadCase) bool {
+	cases = slices.DeleteFunc(slices.Clone(cases), func(c *leadCase) bool {
 		then := slices.DeleteFunc(slices.Clone(found.Shared), func(t Testimony) bool { return !t.span().Overlaps(c.Span) })
 		return len(then) == 0 || len(then) == 1 && then[0].blames()
 	})

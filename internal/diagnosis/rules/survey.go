@@ -140,6 +140,8 @@ func (f *facts) fitsBouts(c *relayvote.Chronic, bouts int64) bool {
 	return f.Span.Length() <= bouts*c.LongBout*1000+boutTailMs
 }
 
+const branchChronic = "relay-chronic"
+
 // chronicFinding is an episode in a chronic stretch of the viewer's relay.
 type chronicFinding struct {
 	*finding
@@ -184,7 +186,7 @@ func (q *evaluation) heedChronic(findings []chronicFinding) error {
 }
 
 func (f *chronicFinding) judge(hitInTurn truth) result {
-	found := result{branch: "relay-chronic", stretch: f.Seconds.Span()}
+	found := result{branch: branchChronic, stretch: f.Seconds.Span()}
 	switch {
 	case f.Control == relayvote.Uncontrolled:
 		found.rule = ruleChronicUncontrolled
