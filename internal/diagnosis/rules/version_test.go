@@ -18,7 +18,7 @@ var findingsOf = map[int]string{
 	4: "c700dbd8f6d7eb17d7055c35",
 	5: "d56962337ce730420257c27a",
 	6: "f35f94018b0326756d975f33",
-	7: "8cf885ebcc02df5bf10de32a",
+	7: "0979cccac61a5b44588ad38d",
 }
 
 // All final answers to one question have one digest for as long as rules_version stays the same, also across releases.
