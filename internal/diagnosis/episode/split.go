@@ -30,7 +30,7 @@ func (q *Search) SplitOverlaps(groups []*Group) (split bool) {
 			parts := h.partsOf(s)
 			if parts == nil {
 				parts = q.phasesOf(h, s)
-			} else if phases := q.phasesOf(h, parts[0]); len(phases) > 1 {
+			} else if phases := q.phasesOf(h, parts[0]); len(phases) > 1 && h.allShared(phases) {
 				// What the witnesses shared may itself be two faults, as it is in their own verdicts.
 				parts = slices.Replace(parts, 0, 1, phases...)
 			}
@@ -46,6 +46,12 @@ func (q *Search) SplitOverlaps(groups []*Group) (split bool) {
 		}
 	}
 	return split
+}
+
+// allShared reports whether the nearest witnesses were hit for long enough in each of some phases. A shared part's fringe is the viewer's own.
+func (h *Group) allShared(phases []*Episode) bool {
+	shared, _ := h.crowdTimes()
+	return !slices.ContainsFunc(phases, func(p *Episode) bool { return shared.Overlap(p.focus) < phaseMs })
 }
 
 func (h *Group) partsOf(s *Episode) []*Episode {

@@ -74,6 +74,10 @@ var (
 	denials = []string{"no", "not", "never", "didnt", "without", "nothing", "neither", "kein", "keine", "nicht", "sans", "sin"}
 	// carriers take a denial on to the next phrase: "didn't get kicked out", "no echo or delay".
 	carriers = []string{"get", "been", "have", "had", "see", "notice", "experience", "or", "nor"}
+	// vagueHalts may tell of something else than a stop: "went green", "failed to start".
+	vagueHalts = []string{"went", "failed", "disconnected"}
+	// notWatched is the media whose loss may lie in a person's own devices, where the reports do not see it.
+	notWatched = []string{"mic", "microphone", "camera", "webcam", "preview", "sound", "audio", "voice", "connection"}
 )
 
 // Complaints returns what the ticket is recognised to say went wrong, in order. It looks in the message that gives the time, and then in newer ones.
@@ -93,12 +97,32 @@ func (t *Ticket) ComplaintsAs(read *Readings) []verdict.Complaint {
 	if slices.Contains(made, verdict.OfOther) {
 		return made
 	}
+	for c := m.clauseAt(0); c.first < c.end && len(made) == 0; c = m.clauseAt(c.end) {
+		if m.tellsOfAFreeze(c) {
+			made = append(made, verdict.OfFreeze)
+		}
+	}
 	for c := m.clauseAt(0); c.first < c.end; c = m.clauseAt(c.end) {
 		if len(made) == 0 && m.saysSomething(c) || len(made) > 0 && m.mayComplainToo(c) {
 			return append(made, verdict.OfOther)
 		}
 	}
 	return made
+}
+
+// tellsOfAFreeze reports whether a clause says, in whatever words, that what somebody was watching stopped or was lost. That is what the reports measure.
+func (m *message) tellsOfAFreeze(c extent) bool {
+	// A token can be a phrase, such as "my camera" or "I lost".
+	has := func(words ...string) bool {
+		return slices.ContainsFunc(m.tokens[c.first:c.end], func(t token) bool {
+			return slices.ContainsFunc(strings.Fields(t.key), func(word string) bool { return slices.Contains(words, word) })
+		})
+	}
+	ceased := m.hasKind(c, halts) && !has(vagueHalts...) || has("lost")
+	// Somebody who dropped from a room or lost it may have been thrown out.
+	watched := (m.hasKind(c, media) || m.hasRoom(c) && !has("dropped", "lost")) && !has(notWatched...)
+	denied := m.negated(c) || m.hasKind(c, fails) || has(denials...)
+	return (ceased && watched || m.hasKind(c, freezes)) && !denied
 }
 
 // saysSomething reports whether a clause has more than a person, a room, a time and courtesies.
@@ -112,10 +136,28 @@ func (m *message) mayComplainToo(c extent) bool {
 	if opening.signature || !m.saysSomething(c) || m.hasKind(c, well, footer) {
 		return false
 	}
-	listed := func(e extent) bool { _, found := m.complaints(nil, e); return found }
+	listed := func(e extent) bool { _, found := m.complaints(nil, e); return found || m.tellsOfAFreeze(e) }
 	addsOn := opening.key == "and" || opening.key == "plus" || opening.key == "also" || opening.is(then)
 	tellsOfTrouble := m.troubleIn(c) >= 0 && m.hasKind(c, media, perceives)
-	return (tellsOfTrouble || addsOn && listed(extent{m.sentenceOf(c).first, c.first})) && !listed(c)
+	return (tellsOfTrouble || m.describesMedia(c) || addsOn && listed(extent{m.sentenceOf(c).first, c.first})) && !listed(c)
+}
+
+// describesMedia reports whether a clause says how the picture or the sound was, in a word that is not known. Nobody tells support that for no reason.
+func (m *message) describesMedia(c extent) bool {
+	for i := c.first; i < c.end-1; i++ {
+		t := &m.tokens[i]
+		seemed := t.key == "looked" || t.key == "sounded"
+		if subject := t.is(media) && t.key != "connection" && !t.name; subject || seemed {
+			unknown := m.firstWord(extent{i + 1, c.end}, func(i int) bool { return m.tokens[i].unknown() })
+			return unknown != "" && !m.hasKind(extent{c.first, i}, plea, writer) && !m.carriedOn(i+1)
+		}
+	}
+	return false
+}
+
+// carriedOn reports whether the words from i on say that something was not hit: "the sound carried on".
+func (m *message) carriedOn(i int) bool {
+	return slices.Contains([]string{"carried", "continued", "continues"}, m.token(i).key)
 }
 
 // complaints adds those of some tokens to the ones that have been made. Listed says that the tokens have a phrase, even if it is denied.
