@@ -155,6 +155,31 @@ In 5 of the 48 rooms a file differed from a verdict, for 17 of 4,800 people. Six
 
 Neighbours with the same losses are told different things there, so no choice of jurors mends it, and everybody's ticket is too dear. Listing a loss in the files of both faults would leave nobody out, but then a file differs from the verdicts of a whole relay. Neither was built.
 
+### Neighbours vote
+
+I had taken the verdicts for right there and the file for wrong. In the marked test it was the other way round: the uplink failed only as the relay recovered, and the file said so.
+
+| how it showed | cause | change |
+| --- | --- | --- |
+| A verdict gave the relay 3 s in which it was well | Those seconds were a phase of their own, in doubt between the uplink and the relay, and the relay's finding before them settled it | A relay's failure settles no such doubt that lies mostly beside it |
+| So did that of a viewer whose downlink was bad throughout | The part that the witnesses shared was never cut into phases | It is, if the sender's line shows two faults and the witnesses were hit in each |
+| A whole relay's viewers were in another relay's file | One juror had a fault of their own, and of two neighbours' claims the briefer fault won | The fault that more neighbours claim wins |
+| They were in an uplink's file for 14 s, though their relay let nothing through | The relay's one juror told nothing of that sender, and a crowd has no spare tickets | A summary or a file hears up to six more, only of a failing relay whose losses would go to another fault unheard |
+| Then they were in it for 26 ms | Two neighbours dated one change a little apart | A moment between two dates stays with the fault before it |
+
+On 10 seeds of each kind with two faults (`-run WhereFaultsOverlap -overlap-kinds pairs,two-faults -overlap-seed 14100000 -overlap-seeds 10`), 3 of 40 rooms had a difference before, for 16 of about 4,000 people. Now 1 has, for one person.
+I looked at two of those rooms while I worked, so they are not held out. That person's verdict still differs from their neighbours', which only everybody's ticket could show.
+
+My first cut of the shared part took its fringe for a phase, and blamed a healthy relay for the viewer's own loss there. `TestVerdictsAgreeWithEpisodesIncidentsAndRelayPages` caught that.
+
+## What a span changes
+
+The marked test on a chronic relay was a wrong verdict too. A viewer lost five senders in one bout. The survey put four of them in doubt, and the fifth, by which fewer neighbours were hit, stayed with the viewer's downlink and settled the rest. The costliest now decides.
+
+That mended no other scene: 5 of 45 fail before and after (`-run OnEveryKind -agree-kinds relay-chronic,provider-chronic-fills-relay,relay-chronic-in-one-room -agree-seed 14100000 -agree-seeds 15`).
+In `relay-chronic-in-one-room` 14,100,003, one bout of u-1273 is the relay's on a ticket for the whole stay, and the viewer's own on a ticket for those seconds. A verdict reads only so far beyond its span, or it could not become final, and both are final. So no list can agree with every ticket there.
+The five failures are not all of that kind. In one the list begins 11 s late, in one a doubt ends where its juror's reports were last read, and in one a doubt covers bouts that two viewers' tickets call their own.
+
 ## What was not done
 
 - **Less code.** The aim was 1,800 lines fewer. About 1,450 were deleted and 2,400 added, and the later fixes added more. An audience's counts are still needed for a sender's own ticket, and leads, classes and the contest are new.

@@ -89,6 +89,14 @@ Coarser places were tried first. Any word beyond a plain complaint in the time's
 [A later fix](bugs/plain-tickets-asked-back.md) left 45 of the 48. Many of them tell of a second event in words that are each known, as in "I finally got the picture again at 20:30". The tests allow no more questions of the fresh sets.
 [The next design](whose-ticket.md) left 39, and has each answer list the person's other episodes.
 
+## Complaints in unlisted words
+
+A ticket with no listed phrase shows "Not measured" in place of an all-clear, and a second complaint with no word for a trouble was missed. Two rules now go by the kinds of words that the reader knows, where the lists go by phrases.
+A verb of stopping or losing, beside the picture or the room, is a freeze. A further clause that says how the picture or the sound was, in an unknown word, is another complaint.
+
+Of 1,859 labelled tickets that are answered with no episode, 444 showed "Not measured" before and 392 do now. The second rule added one of those.
+Of 32 lines that I wrote just before the rules, and so with them in mind, 20 were misjudged before and 4 are now. Many of the 392 are idioms ("a write-off"), black screens, or asides such as "as discussed on the phone", which no list tells from "it just spins when I click join".
+
 ## What "no episode" needs
 
 23 tickets were left. Every earlier doubt also costs a ticket that has its episode, since it makes each rival reading need a clear finding. `all_clear.go` has doubts that count only if no reading has an episode, so they cannot add a question there.

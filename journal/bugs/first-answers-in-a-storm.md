@@ -71,6 +71,24 @@ One of the 150 random scripts of the version's test changed. It has a crashed se
 
 What is still wrong is in two storms. In one the relay fails twice, and so for nearly all of the uplink's time. In the other the two lose 56 and 58%, and I did not trace it.
 
+## A lull of a second
+
+On 180 new storms with that pair, 13 of 5,342 tickets still blamed the relay, in four storms. Each uplink had begun within a second of a bout or inside one, and three of the relays had a brief lull while it failed.
+The sample was asked for over 1.2 s in which it lost the sender alone. But a cap's queue and a wait for a key frame keep the others' pictures hurt through such a lull.
+
+Speech recovers at once, and one fault takes all streams together. So both are now named if most of the sample have even one report in which the sender was lost and the others' speech came whole.
+The sample is also read for a viewer on the sender's own relay, in a phase that the other relays shared.
+
+These storms have 400 viewers, and each ticket is asked at once and with all reports in. The figures are for 7c3fe89b and after.
+
+| storms | right | `inconclusive` | a lesser episode | wrong |
+| --- | --- | --- | --- | --- |
+| 180 from seeds 14,100,000 and 14,110,000, tuned on | 4,368 to 4,371 | 885 to 895 | 76 to 75 | 13 to 1 |
+| 100 from seed 14,120,000, held out | 2,596 to 2,603 | 383 to 387 | 55 to 48 | 6 to 2 |
+
+Three right answers became `inconclusive`, all of viewers with a fault of their own at that time, and no other right answer was lost. Nothing changed in 2,763 tickets of ten kinds from seed 14,130,000, most of which can have a sender's relay at fault.
+Of what is left, one ticket has two faults that began 0.7 s apart, with no lull. In the other the relay is blamed for its viewers' round trips, and the sample is not asked.
+
 ## Gains
 
 These are online tickets, with clients that gather their healthy reports. Each ticket is put off by up to 7 s, so that many share one state of the room, and its person's gathered reports are fetched first.
