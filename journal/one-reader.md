@@ -176,9 +176,10 @@ My first cut of the shared part took its fringe for a phase, and blamed a health
 
 The marked test on a chronic relay was a wrong verdict too. A viewer lost five senders in one bout. The survey put four of them in doubt, and the fifth, by which fewer neighbours were hit, stayed with the viewer's downlink and settled the rest. The costliest now decides.
 
-That mended no other scene: 5 of 45 fail before and after (`-run OnEveryKind -agree-kinds relay-chronic,provider-chronic-fills-relay,relay-chronic-in-one-room -agree-seed 14100000 -agree-seeds 15`).
+That mended no other scene: 5 of 45 failed before and after (`-run OnEveryKind -agree-kinds relay-chronic,provider-chronic-fills-relay,relay-chronic-in-one-room -agree-seed 14100000 -agree-seeds 15`).
 In `relay-chronic-in-one-room` 14,100,003, one bout of u-1273 is the relay's on a ticket for the whole stay, and the viewer's own on a ticket for those seconds. A verdict reads only so far beyond its span, or it could not become final, and both are final. So no list can agree with every ticket there.
-The five failures are not all of that kind. In one the list begins 11 s late, in one a doubt ends where its juror's reports were last read, and in one a doubt covers bouts that two viewers' tickets call their own.
+The five failures are not all of that kind. In one a doubt ended where its juror's reports were last read. It now takes in the relay's leads in its stretch, which leaves four.
+In one of those the list begins 11 s late, and in one a doubt covers bouts that two viewers' tickets call their own. In one no ticket on the listed span blames the relay, and in one a file has 2.5 s of somebody who has no episode in the incident's time.
 
 ## What was not done
 

@@ -29,6 +29,7 @@ func TestAChronicRelaysListAgreesWithVerdictsOnTheHardestScenes(t *testing.T) {
 		"few are hit just then, and later other relays fail":         28,
 		"a viewer's own fault outlasts the bouts":                    36,
 		"the relay has nine times the others' trouble, give or take": 68,
+		"a doubt's stretch goes on beyond its juror's reports":       14100009,
 	} {
 		t.Run(situation, func(t *testing.T) {
 			t.Parallel()

@@ -87,7 +87,8 @@ These storms have 400 viewers, and each ticket is asked at once and with all rep
 | 100 from seed 14,120,000, held out | 2,596 to 2,603 | 383 to 387 | 55 to 48 | 6 to 2 |
 
 Three right answers became `inconclusive`, all of viewers with a fault of their own at that time, and no other right answer was lost. Nothing changed in 2,763 tickets of ten kinds from seed 14,130,000, most of which can have a sender's relay at fault.
-Of what is left, one ticket has two faults that began 0.7 s apart, with no lull. In the other the relay is blamed for its viewers' round trips, and the sample is not asked.
+The held-out two were one ticket, on which the relay was blamed for its viewers' round trips. That blame now has the same doubt, which changed nothing else in those storms, or in 2,223 tickets of six kinds from seed 14,140,000.
+The one that is left has two faults that began 0.7 s apart, with no lull.
 
 ## Gains
 

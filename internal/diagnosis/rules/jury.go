@@ -289,6 +289,17 @@ func (j *jury) prolongChronic(t *Testimony) {
 	t.Start, t.End, t.Fault.Span = span.From, span.To, t.Fault.Span.Cover(span)
 }
 
+// coverDoubtedBouts lets a doubt about a chronic relay take in that relay's leads in its stretch. The juror's own reports are not read so far.
+func (j *jury) coverDoubtedBouts(t *Testimony) {
+	span := t.span()
+	for _, c := range j.cases {
+		if c.Relay == t.lead.Relay && c.Span.Overlaps(t.doubted) {
+			span = span.Cover(c.Span.Intersect(t.doubted))
+		}
+	}
+	t.Start, t.End, t.Fault.Span = span.From, span.To, t.Fault.Span.Cover(span)
+}
+
 // sendersInDoubt returns the senders whose viewers' tickets blame nobody, or have no episode. Their own may say more.
 func (j *jury) sendersInDoubt() (jurors []juror) {
 	contest := fault.NewContest(blamedIn(j.heard))
@@ -371,6 +382,7 @@ func (j *jury) sit(jurors []juror) error {
 				} else {
 					t.odd = j.isOdd(who, t, n)
 					j.dateByOtherLeads(t)
+					j.coverDoubtedBouts(t)
 				}
 			}
 			return err

@@ -48,6 +48,7 @@ var uplinkSuspect = suspect{part: sendersUplink, cleared: allOf(otherRoomsSuffer
 	{"sender-fared-apart", ruleSenderApart, localRelay, seen(senderFaredApartFromPeers)},
 	{"its-viewers-lost-it-first", ruleSenderApart, localRelay, seen(not(fromOwnReports), blamesSendersRelay, senderLostHeavily, severalHit, sendersViewersLostItFirst)},
 	{"sender-failed-beside-its-relay", ruleSenderApart, localRelay, seen(restsOnItsViewers, uplinkMayBeASecondFault, anyOf(sendersFaultOutlastedALull, relaysFailureDoesNotFit))},
+	{"sender-failed-in-a-lull-of-delays", ruleSenderApart, localRelay, seen(restsOnDelays, blamesSendersRelay, sendersLineFailed, sendersFaultOutlastedALull)},
 	{"sender-fared-apart-from-rooms", ruleOtherMarks, failedRelay, seen(senderFaredApartFromRooms)},
 	{"relay-answered-the-others", ruleContested, failedRelay, seen(senderAwaited, blamesSendersRelay, outage, everybodyHit, alone, peersAnswered)},
 	{"lost-on-the-way-in", ruleSenderApart, anyRelay, seen(blamesSendersRelay, senderLostPackets, anyOf(onlyWayOutFailed, cutOffFromRunningRelay))},

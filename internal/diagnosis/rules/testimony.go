@@ -28,6 +28,8 @@ type Testimony struct {
 	Fault fault.Fault
 	// presumed says that a sender is blamed only for want of a case against their relay.
 	presumed bool
+	// doubted is the stretch in which the juror's relay may have failed its viewers one at a time.
+	doubted clock.Span
 	// juror is the first of those who said it.
 	juror
 }
@@ -126,6 +128,9 @@ func (q *evaluation) testify(f *finding, counted *verdict.Verdict, who juror) Te
 		span = span.Cover(f.stretch.Intersect(stay))
 	}
 	t := Testimony{Suspects: f.suspects, Witnesses: counted.Witnesses, Fault: q.faultOf(f), presumed: f.Side == verdict.Sender && acquittalProvesLittle(f.facts), juror: who}
+	if f.rule == ruleChronicElsewhere {
+		t.doubted = f.stretch
+	}
 	t.Fault.Span, t.Tags = span.Cover(f.span), map[string]report.Tags{}
 	for _, b := range append([]verdict.Blame{f.Blame}, f.suspects...) {
 		if who := q.Senders[b.Culprit]; who != nil && b.Side != verdict.Relay {

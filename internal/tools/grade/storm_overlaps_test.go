@@ -32,6 +32,7 @@ func TestAnUplinkThatFailsDuringABoutOfItsRelay(t *testing.T) {
 		{"both are capped, and the relay for much of the time", 13703034, 700, "u-243", 4802, 68_713, 68_713, "u-3", true},
 		{"the relay is capped for all of its time but one second", 14110453, 400, "u-161", 46_695, 64_355, 400_000, "u-1", true},
 		{"both are capped, and the pictures do not recover in the relay's lull", 14110979, 400, "u-195", 31_227, 56_456, 400_000, "u-1", true},
+		{"a brief cap of the relay delays its viewers just after the uplink's has begun", 14121502, 400, "u-363", 59_724, 81_311, 400_000, "u-1", true},
 	} {
 		t.Run(c.situation, func(t *testing.T) {
 			t.Parallel()
