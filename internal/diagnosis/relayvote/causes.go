@@ -280,12 +280,15 @@ func (t *trial) addProviders(c *causes) {
 }
 
 // providerElsewhere is ofAll for a provider that is on all the other relays, or only on some.
+//
+// A relay that it does not reach must be just as likely as one that a relay's fault does not reach. The least difference
+// would be multiplied over all such relays, and in a large fleet would decide every control by itself.
 func (t *trial) providerElsewhere(when timing, p pattern, level int) float64 {
 	const mostOfFew = 0.6
 	sum, present := noWeight, min(mostOfFew, regionalRelays/t.relays)
 	sum.add(1-chanceRegional, t.ofAll(func(w *witness) float64 { return w.hit(when, p, level) }))
 	sum.add(chanceRegional, t.ofAll(func(w *witness) float64 {
-		return either(present, w.hit(when, p, level), w.hit(together, p, nobody))
+		return either(present, w.hit(when, p, level), t.spilled(w, nobody))
 	}))
 	return float64(sum)
 }
