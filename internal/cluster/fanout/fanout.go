@@ -15,6 +15,7 @@ import (
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/rpc"
 	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lib/fairqueue"
 )
 
 // DefaultLaneSize is the number of sessions in a lane.
@@ -54,6 +55,7 @@ type Router struct {
 	moments       *moments
 	noteBatches   *noteBatches
 	batches       *batches
+	onEverybody   *fairqueue.Queue
 	// hasAllVotes is set by LacksVotes.
 	hasAllVotes atomic.Bool
 	// erasuresHeard has when this process first heard of each count. See heedErasures.
@@ -69,7 +71,7 @@ func New(cluster *dispatch.Client, peers *rpc.Client, laneSize int, now func() t
 	r.Registrar = &Registrar{router: r, laneSize: cmp.Or(laneSize, DefaultLaneSize)}
 	r.Erasures, r.Backups = &Erasures{router: r}, &Backups{router: r}
 	r.moments = newMoments(cluster.Replicas, r.pollNode)
-	r.batches = newBatches()
+	r.batches, r.onEverybody = newBatches(), newEverybodyQueue()
 	r.ownGatherings = newOwnGatherings()
 	r.noteBatches = newNoteBatches(r.commitNotes)
 	r.erasuresHeard, _ = lru.New[namesErased, time.Time](largeRooms)

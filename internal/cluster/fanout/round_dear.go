@@ -35,8 +35,7 @@ func (r *askRequest) apart() bool {
 	q := r.Questions[0]
 	ofFewPeople := r.Only != nil && q.Late == nil && q.Windows == nil
 	// While reports are behind, many a panel is too thin. Probes of everybody would then take all the places of the tickets that need none.
-	besidePanel := huge(&r.Room) && len(r.Room.Panel) > 0 && q.Windows != nil && !q.Panel
-	return batched(&r.Room) && dear(q) && !ofFewPeople || besidePanel
+	return batched(&r.Room) && dear(q) && !ofFewPeople || r.besidePanel()
 }
 
 type stepAsideKey struct{}
@@ -45,6 +44,9 @@ type stepAsideKey struct{}
 func OnDearRounds(ctx context.Context, stepAside func()) context.Context {
 	return context.WithValue(ctx, stepAsideKey{}, stepAside)
 }
+
+// isTicket reports whether a context comes from OnDearRounds.
+func isTicket(ctx context.Context) bool { return ctx.Value(stepAsideKey{}) != nil }
 
 // othersWait is more than other rooms' votes or cohorts take if they have been gathered already.
 const othersWait = 50 * time.Millisecond
