@@ -95,10 +95,12 @@ func (h *history) isGone(e *record.Event) bool {
 	}
 	overtaken := r.erasure.mayShow(e) && !r.erasure.mustShow(e)
 	if e.Status != http.StatusNotFound {
-		// An export that has begun holds the room's names too, and can only break off. A call that would store a name is told to try again.
-		raced := e.Kind == record.Glimpse && (overtaken || r.nameErasure(e).mayShow(e) && !r.nameErasure(e).mustShow(e))
-		return e.Kind == record.Export && e.Error == io.ErrUnexpectedEOF.Error() && (overtaken || r.nameErasedDuring(e)) ||
-			raced && e.Status == http.StatusServiceUnavailable && e.RetryAfter != "" && strings.Contains(e.Error, "erased")
+		// An export holds the room's names too. It breaks off, or is told to try again if it has sent nothing. So is a call that would store a name.
+		toldToRetry := e.Status == http.StatusServiceUnavailable && e.RetryAfter != "" && strings.Contains(e.Error, "erased")
+		if e.Kind == record.Export {
+			return (toldToRetry || e.Error == io.ErrUnexpectedEOF.Error()) && (overtaken || r.nameErasedDuring(e))
+		}
+		return toldToRetry && e.Kind == record.Glimpse && (overtaken || r.nameErasure(e).mayShow(e) && !r.nameErasure(e).mustShow(e))
 	}
 	switch from, needsSpan := readsFrom(e); refusalCode(e) {
 	case "unknown_room":
