@@ -33,6 +33,15 @@ In a run of two parts on five nodes, with a keynote of 100,000, a node and an ed
 Only 60 of that run's 340 digests were final. The keynote's viewers all have a `joined_at` in the first second, so a ramp of over 10 s registers them late, and their room's verdicts end as `revised`. They also bring their past, which doubles the rate of reports at the ramp's end.
 `--join-in-ramp` mends both: in a small run with a ramp of 30 s, the final digests rose from 9 to 35 of 55. It is a flag, because runs of two commits must offer the same load.
 
+## An export that did not end
+
+On several machines, each part asked for other rooms' votes with an export of the whole keynote. A node reads every report for that, so four parts had not finished 49 million after ten minutes, and the run's figures were lost with them.
+
+An export's evidence covers two minutes before each of its reports and half a minute after. So the check now asks for 2 s of every two minutes, and only part 0 does. A route that finds a room's relays without reading its reports would be cheaper still, but is a new question to the lanes.
+The figures are saved before the checks. A storm's room turned final 2 min 44 s after its end, as lost sessions have their allowance. The check had waited for about a minute, and now waits for half of `--check-time`.
+
+On 32 cores, with a million viewers and seed 527, asking the tickets again and exporting took 90 s, and making the room again 27 s. All 137 finals on it had the digests of `diagnose`, and its coverage was the 97,450,029 reports that had been acknowledged.
+
 ## The generator
 
 | fault | change | gain |

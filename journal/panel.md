@@ -131,7 +131,7 @@ These are single runs on a machine with several times more to run than it had co
 | with rasters for that lane too (`a957f88b`) | 3.8 | 0.15 |
 
 Most of the fall in the first column is not the panel's. The first two runs spent about a third of it on the observation `meanwhile`, which then asked for a grid of every relay, and the last also has [cheaper rounds](ticket-path.md) and quicker rasters.
-In the last run, 138 finals on the 250,000 had the digests of `diagnose`. None has been compared on a million.
+In the last run, 138 finals on the 250,000 had the digests of `diagnose`. [So had 137 on a million](checking-a-million.md#an-export-that-did-not-end), later.
 
 The second row was my wrong guess. I thought that the 512 picked sessions of the first lane were too few to need rasters. But a scan of them took four times as long as the 7,300 of the panel's own lane did with theirs.
 So a mixed lane's panel now has a roster of its own, and to the rest of the code it is a small lane.

@@ -88,6 +88,45 @@ What I would try next:
 - **The storm's first seconds.** All three copies of the home make the panel's windows and rasters at the first ticket. They could do so as a shared fault becomes known.
 - **The stages with a hard seed,** such as 527. Only milder or contended runs had them printed.
 
+## The stages with hard seeds
+
+These are single runs of the manual's command, with timers. Seed 527's cores waited for the host for 30 s, and 526's for 11.
+
+| | seed 526 | seed 527 |
+| --- | --- | --- |
+| tickets refused | 38% | 97% |
+| cores of the nodes, the edges and the load | 29.5 | 27.7 |
+| a census, on average | 310 ms | 590 ms |
+| a probe of the panel | 86 ms | 130 ms |
+| reports | kept up | refused 388,000 times |
+
+With seed 526 a ticket took about 8.6 ms of CPU: 162 core-seconds in the lanes and 107 in the gateways, for 31,121 answers. So 100,000 a minute would need 14 cores, and 9 are to be had. The largest part, the rules, is about a fifth.
+Most of a probe's time in its lanes went to waiting for Apply, and then for a place again. With seed 527 the tickets hardly matter: seals and Apply took twice what the lanes' answers did, and the reports never caught up.
+
+## Tickets that compare everybody
+
+In the run with seed 526, 119 of 32,017 hearings went to everybody, all for too few witnesses and none for [the margin](panel.md#one-margin-for-all-shares). The standard mix has no such overlap of faults, so a throwaway switch sent a fifth of the panel's verdicts there.
+
+Each put its probe into the queues of all 61 lanes, where it waited for 0.35 s on average. Nearly every one was refused by some lane or ran out of time, after the others had worked for it, and timelines wait in the same queues.
+Now a judge sends four of a room's at a time, and the rest wait there.
+
+| seed 525, one run each | all are sent | four at a time |
+| --- | --- | --- |
+| tickets refused | 45% | 34% |
+| the others' median | 1.2 s | 0.63 s |
+| probes of everybody that were answered, and that failed | 627 and 4,070 | 1,265 and 4,949 |
+| timelines answered, of 30 | 0 | 15 |
+| the cores' wait for the host | 64 s | 60 s |
+
+A second pair, with seed 526, says nothing: its cores waited for 719 and 532 s, both runs refused 98%, and both ended with an error that was not kept, probably for reports that were never acknowledged. On a quieter host, that seed had refused 60% with all sent, against 38% without the switch.
+These tickets still share only what the lanes have counted. A batch would save their calls, but a probe's cost is in the lanes.
+
+## A census waits for the slowest node
+
+On 24 machines, 60 to 75% of the tickets were refused once a power cut met two very slow hosts, while most nodes had cores to spare. Around the cut, nearly all tickets at the judges waited for their census or for the polls before it.
+Every ticket needs every lane, so one shard's stall makes all of them slow at once. My guess is that each stall then costs the room up to three quarters of its turns, though fewer tickets make no shared census quicker, and that the next comes before they are back.
+A ticket could give up its turn while its census is late. But on a full machine a late census is the one sign of overload, so that needs runs on both before it can be trusted.
+
 ## What the panel has not replaced
 
 | | why it stays |

@@ -36,8 +36,27 @@ The providers are `shared-cohorts`, `cohorts`, `shared-providers` and `shared-fe
 The storms have seeds from 13,901,000, and were graded before the first table had its last row. With it, none of 3,167 tickets in 95 storms from 13,920,000 changed either. That row removed 17 of the wrong answers in the mix, and cost no right one on the providers.
 The mix has 30,000 seats and seed 13,910,001, and its rooms were made to share 30 relays or fewer. Its last seven wrong answers come from other rules, and are wrong with the true controls too.
 
+## Why the totals acquitted among ten million
+
+Mixes of 30,000 and 120,000 seats had no wrong answer by this rule, which is why the acquittals above were forced. I first blamed late reports, as all the wrong answers were provisional. But nearly every answer of those runs was.
+
+So I took the votes of 1,763 of the standard mix's rooms and relays, and dealt them out at random times to fleets of any size, 20 times each. The cause was the number of relays, with late reports or without, and final verdicts had it too.
+
+| the accused relay is acquitted, of 20 | 300 relays of 12 rooms | 2,500 of 12 | the same with a third of the rooms late | 2,500 of 60 |
+| --- | --- | --- | --- | --- |
+| it failed one room | 0 | 14 | 17 | 5 |
+| it failed two in five of its people | 0 | 20 | 20 | 13 |
+| both, with the fix | 0 | 0 | 0 | 0 |
+
+A provider that serves only a few relays leaves the rest untouched, as a relay's own fault does. But the two causes had different likelihoods for an untouched relay: only the relay's fault let its trouble lag.
+The difference was about half a percent for each relay, which makes odds of e^12 over 2,500. Both causes now use the same one, and `TestMoreRelaysWithUsualTroubleAcquitNobody` holds it.
+
+My second guess was that the worst few of so many relays pass for a provider's. A guard against that made it worse, and added nothing beside the fix.
+
+No count changed in 49,289 tickets on `shared`, `shared-cohorts`, `shared-providers` and `shared-few-controls`, with tags or without, on 16 seeds from 14,200,100 and 14,200,200.
+In the dealt fleets, a provider with 30% of four relays of 12 rooms is still always seen. One with 15% of them, or with 30% of four relays of 4 rooms, mostly is not, so its relay is convicted: in 14 and 15 of 20 among 2,500 relays, and in 7 and 10 among 300, where it was 4 and 9.
+The old control had passed those among 2,500 only because it convicted hardly anybody there.
+
 ## What is left
 
-The wrong answers of the ten million were not reproduced. With true controls, mixes of 30,000 and 120,000 seats had none by this rule, which is why the acquittals were forced.
-So it is not known why the totals acquit there. My guess is that a slight misfit of the private trouble's rates is multiplied over some 2,500 relays.
 A viewer with fewer than three neighbours on the relay is still judged by the totals alone.
