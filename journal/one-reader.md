@@ -96,6 +96,9 @@ A large room's timeline with a fault takes a ticket's three or four rounds in a 
 
 A million viewers were not measured. A lane's work does not depend on the others', so I expect four times the figure for 250,000.
 
+I looked for cheap gains later, and found none. In `BenchmarkStormPages`, in memory, a room of 60,000 with three minutes of a storm took 2.9 to 3.5 s of CPU for its summary, and 1.3 to 1.5 s for its list. The first list took 10.6 s.
+In a profile on 15,000, making rasters was nearly three quarters of the jurors' time, and tickets share those. Reading reports was half of the toll, and has its budget. The rest is flat.
+
 ### A timeline's jurors on the panel
 
 A storm's consoles load timelines. In a profile of `BenchmarkStormPages` on 8,000 viewers, such a timeline heard about ten tickets, and nine tenths of their CPU went to probes of everybody. One ticket for each fault is the least that a jury can hear, and it heard 10 for 7 faults, so hearing fewer would gain little.
