@@ -39,3 +39,6 @@ The operator's commands are the same whether or not the machine is ahead, and in
 
 **Tests.** `TestAVouchBringsBackASurvivorWhoseMachineIsAheadOfItsLog` and `TestAMachineThatIsAheadOfItsLogOutlivesBothOtherDisks` hold one fsync back in the simulation, and each failed for all 40 seeds.
 `TestAVouchForAMachineThatIsAheadOfItsLogGivesUpNothingThatTheAbsentCopyHas` guards against the first of the two other fixes.
+
+**A hole in that fix.** A kept vouch was also acted on once all copies answered. If the absent node first started without its volume, the survivor moved its base, and what that volume held was set aside when it came back.
+A review found this before the release, and `TestAVouchThatWasKeptGivesNothingUpWhenTheAbsentNodeStartsWithoutItsDisk` failed for all 40 seeds. Such a vouch now waits for a peer's own, whoever answers.

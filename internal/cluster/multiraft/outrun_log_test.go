@@ -74,3 +74,30 @@ func TestAVouchForAMachineThatIsAheadOfItsLogGivesUpNothingThatTheAbsentCopyHas(
 		s.expectProgress()
 	})
 }
+
+// The absent node first starts without its volume. Nobody has agreed to a loss, so what that volume holds must still count.
+func TestAVouchThatWasKeptGivesNothingUpWhenTheAbsentNodeStartsWithoutItsDisk(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		s, survivor, _, away := outrunLog(t, seed, 30)
+		s.vouchInTurn(survivor)
+		volume := away.disk
+		away.disk = disk{vfs.NewCrashableMem(), s.layout}
+		s.start(away)
+		s.run(200)
+		s.crash(away)
+		away.disk = volume
+		s.start(away)
+		s.expectProgress()
+	})
+}
+
+func TestAVouchThatWasKeptCountsOnceAnEmptiedPeerHasItsOwn(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		s, survivor, emptied, third := outrunLog(t, seed, 0)
+		s.vouchInTurn(survivor)
+		third.disk = disk{vfs.NewCrashableMem(), s.layout}
+		s.start(third)
+		s.vouchInTurn(emptied)
+		s.expectProgress()
+	})
+}

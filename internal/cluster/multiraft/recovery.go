@@ -201,7 +201,7 @@ func (g *Group) weigh() {
 		return
 	}
 	r.waiting = g.doubt()
-	if r.waiting != "" && r.declared && g.raft == nil && g.mayOverrule(false) {
+	if r.waiting != "" && g.raft == nil && g.mayActOnKeptVouch() {
 		g.overrule()
 	}
 	if r.waiting != "" {

@@ -99,9 +99,7 @@ func (g *Group) waitsForPeers() bool {
 // mayOverrule reports whether a vouch can be acted on now.
 func (g *Group) mayOverrule(acceptLoss bool) bool {
 	a := g.audience()
-	// A machine that has outlived the logs shows that a peer has lost data. To go on from it gives up what else that peer had, as that peer's vouch does.
-	peerLosesData := g.outlivesLogs(a) && !g.hearsLaterEra(a)
-	losesData := (g.state.Lossy || peerLosesData) && !a.whole
+	losesData := (g.state.Lossy || g.showsPeersLoss(a)) && !a.whole
 	if !a.majority || !g.apply.tried || losesData && !acceptLoss || g.absentHolder(a.present) != 0 {
 		return false
 	}
@@ -113,6 +111,18 @@ func (g *Group) mayOverrule(acceptLoss bool) bool {
 		}
 	}
 	return true
+}
+
+// mayActOnKeptVouch is mayOverrule for a vouch that was given earlier. That is no word on a peer that has since come back empty,
+// as when its volume is not mounted.
+func (g *Group) mayActOnKeptVouch() bool {
+	return g.recovery.declared && g.mayOverrule(false) && !g.showsPeersLoss(g.audience())
+}
+
+// showsPeersLoss reports whether the copy's machine shows that a peer has lost data, which no vouch has given up yet.
+// To go on from that machine would give up what else the peer had.
+func (g *Group) showsPeersLoss(a audience) bool {
+	return !g.state.Lossy && g.outlivesLogs(a) && !g.hearsLaterEra(a)
 }
 
 // outlivesLogs reports whether the machine holds entries that no log here has. That needs no damage to its own log,
