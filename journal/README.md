@@ -153,6 +153,7 @@ Their figures cannot be measured again on the very same code.
 - [overload](overload.md): An overload of reports must not feed itself.
 - [read-overload](read-overload.md): Neither must an overload of tickets.
 - [admission](admission.md): Which tickets are let in, so that a storm does not stop a small room's.
+- [tickets-at-the-peak](tickets-at-the-peak.md): Tickets were refused beside idle cores, as the budget took every place for a busy core.
 - [one-budget](one-budget.md): Tickets give way to reports, a full queue holds a stream back, and one budget shares the cores.
 - [tickets-on-a-starved-node](tickets-on-a-starved-node.md): How tickets fare on a node with a third of a core.
 - [no-wait-in-apply](no-wait-in-apply.md): A slow seal does not hold up the log.

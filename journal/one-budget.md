@@ -45,6 +45,8 @@ No count can see a neighbour on the same cores, so nothing is lent for a second 
 | fewer places whenever ticks are late | They are late on any busy host, and tickets would give up cores that no report needs |
 | the alarm whenever a log is behind | A slow disk would then throttle tickets beside idle cores |
 
+Tickets have since [stopped counting the places of other kinds](tickets-at-the-peak.md).
+
 ## Results
 
 These are single runs on four cores of a virtual machine whose load average was 60 to 200, so only the counts mean much.

@@ -58,10 +58,23 @@ Three nodes and two edges carried a wide mix of 30,000 with 3,000 tickets a minu
 
 The node was called slow, and had handed over its leads, between 18 and 21 s. Tickets' p99 was about 0.3 s in both, as hedges already got round it.
 
+## How soon work comes back
+
+At first a slow node had to be well for five minutes. On [real machines](many-machines-5.md) a host then kept 23 to 36% of one node's time for 25 s. That node used about 3 of its 5 cores for the whole storm that followed, and the other two were full.
+Such spells were common there.
+
+So a node now returns once its speed has been over 90% for 20 s. After a relapse within five minutes that takes 80 s, and after the next, five minutes.
+
+- The 90% is of all that it wants, and not of the others' speed. On a crowded machine a starved node can seem near the others by chance, so there the five minutes still hold.
+- Every node counts the spells that it sees in the map. The directory's leader could not do it alone, since a slow one hands that role over.
+
+In two runs on 24 machines, four nodes returned early, and one of them relapsed, as its host again kept half of its time. It was called slow some 15 s later, and no ticket was refused meanwhile.
+
 ## What is left
 
 - Half speed, five of 24 and the move of copies have only been tried in the planner's tests. The machine was too crowded to notice half speed.
 - A machine whose cores are all its own, but fewer or slower, is not slow by this measure.
-- A node that is held by a quota may seem well once it is relieved. It then gets its work back every five minutes, and loses it again 20 s later.
+- A node that is held by a quota may seem well once it is relieved. It then gets its work back, in the end every five minutes, and loses it again 20 s later.
+- A slow node takes no questions, even while it has idle cores and the others have none.
 - A shard with two slow copies still needs one of them for each commit.
 - Clients stay with a slow edge until it refuses them.
