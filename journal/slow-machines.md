@@ -68,7 +68,7 @@ So a node now returns once its speed has been over 90% for 20 s. After a relapse
 - The 90% is of all that it wants, and not of the others' speed. On a crowded machine a starved node can seem near the others by chance, so there the five minutes still hold.
 - Every node counts the spells that it sees in the map. The directory's leader could not do it alone, since a slow one hands that role over.
 
-In two runs on 24 machines, four nodes returned early, and one of them relapsed, as its host again kept half of its time. It was called slow some 15 s later, and no ticket was refused meanwhile.
+In two runs on 24 machines, at least four nodes returned early. One relapsed, as its host again kept half of its time. It was called slow some 15 s later, and the one part of the load that I read had no ticket refused meanwhile.
 
 ## What is left
 
