@@ -95,6 +95,10 @@ Neither gap failed any of these four runs, which each had four cores. The new or
 
 Six nodes and an edge were also rolled by hand, with a room of 1,500. No call failed, every verdict was final with one digest for each release, and the old processes' summaries never changed.
 
+Seed 701 was run three times on four cores of a crowded machine, once before the searches and corrections and twice with them. It broke no promise but the two on time: 88, 522 and 819 tickets were not answered during the upgrade.
+In the last, 238 of 1,431 were refused in the first 20 s, while every process still ran 4.0.0. So those runs say nothing of P31.
+The second also showed a gap in the checker. It let an erasure break an export off, but not refuse one that had sent nothing yet.
+
 ## What is left
 
 - A large room's toll is an estimate while one of its shards has no upgraded copy. A design could mend that, by fetching the room a lane at a time, but not within a page's time.
