@@ -128,7 +128,7 @@ A report that has not come names no relay, so a timeline had only the room's cou
 | The list lacked that time, and so the file lacked some of it | A juror's finding had to overlap the lead, which ends with the counts | What goes on after an open lead gets a ticket of its own |
 | A brief fault just before a crash was in no list, or only at some zooms | An open lead's ticket ran to the end of the search, and a ticket judges only its worst episodes | Its first ticket keeps to the lead |
 
-I had expected the moment to be wrong, as the tester had seen it count everybody. It was right, and the timeline was not. My first count of removed tracks gave a long step more people hit than the room had, so it is now bounded by those who reported.
+I had expected the moment to be wrong, as it had been seen to count everybody. It was right, and the timeline was not. My first count of removed tracks gave a long step more people hit than the room had, so it is now bounded by those who reported.
 
 Of 120 seeds that I had not looked at, 3 still fail. One has a second's difference at the end of a long step, one a loss of 3 s between a mute and a crash, and one three faults at once, of which one gets another side at another zoom.
 An estimate also excuses the first seconds of a new session whatever else fails in them, and counts removed tracks for two minutes, on the row for everyone alone.

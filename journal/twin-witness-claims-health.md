@@ -9,7 +9,7 @@ Two viewers are on a relay, which fails them both. The room's senders are on oth
 
 **Proof.** The two recordings are the same byte for byte: `TestALyingWitnessTurnsARelaysFaultIntoADownlinks` makes both with the simulator and compares them.
 A verdict is a function of the reports, so both worlds get the same one. "Viewer" is wrong in the first, and "relay" in the second.
-`inconclusive` is wrong in neither, but the second world is the brief's own scene of one viewer's loss, which must get its answer.
+`inconclusive` is wrong in neither, but the second world is the basic scene of one viewer's loss, which must get its answer.
 The argument holds for any number of witnesses, if all but the complainant lie.
 
 **What is done.** The rules take reports at their word unless they contradict themselves. A lie must be told by all the others on the relay, and other rooms outvote it.

@@ -8,16 +8,16 @@ A test that asked for the rare world's answer was once kept as a known bug. No r
 
 | rare world | common world | why that must be answered |
 | --- | --- | --- |
-| The relay of a sender who is alone on it is overloaded | The sender's uplink is capped | the brief's scene |
-| A relay drops one client's packets | That viewer's downlink does | the brief's scene |
-| A relay drops those of four clients in thirty | Their office's link does | the contract names the viewer, also when neighbours share the link |
+| The relay of a sender who is alone on it is overloaded | The sender's uplink is capped | a basic scene |
+| A relay drops one client's packets | That viewer's downlink does | a basic scene |
+| A relay drops those of four clients in thirty | Their office's link does | the promises name the viewer, also when neighbours share the link |
 | A relay lets its only newcomer not connect | That person's firewall does not | a blocked port is the commonest cause of no connection |
 | All of one relay's people have bad lines, and nobody elsewhere | The relay fails them in turn | [a chronic relay](chronic-relay.md) must be found |
-| An office is all of a relay's viewers | The relay loses packets | the brief's scene |
-| A viewer's link fails just as the relay fails all its others | The relay fails them all | the brief's scene |
-| An uplink is out just as its relay stops sending, and no other room has a sender there | The relay stops | the brief's scene |
+| An office is all of a relay's viewers | The relay loses packets | a basic scene |
+| A viewer's link fails just as the relay fails all its others | The relay fails them all | a basic scene |
+| An uplink is out just as its relay stops sending, and no other room has a sender there | The relay stops | a basic scene |
 | A sender's relay stops forwarding, and all the viewers are on one other | That other drops the sender's feed | a relay's loss; the side is right in both |
-| A sender who only speaks hides its loss | Its relay loses what it forwards | the brief's scene |
+| A sender who only speaks hides its loss | Its relay loses what it forwards | a basic scene |
 
 One more is a whole fleet, and has a test of its own: a provider that has the only sender of every room, and loses what they send, leaves the reports of a site whose relays all lose packets on the way in.
 That holds only while the senders' tags do not name the provider. It also holds if the site is one relay and some that have a room each.

@@ -17,7 +17,7 @@ A relay that was heard through that "outage" counted as working, and its sender 
 
 **Tests.** `TestRoomsWhoseReportsLackAField`, and `TestAbsentFieldsLeaveAVerdictRightOrInconclusive`, which now takes these five out too.
 
-**Tried.** Doubting every relay whose only sender counts no packets, in case the sender hides its loss. That takes the answer from the brief's own scene of a relay's loss.
+**Tried.** Doubting every relay whose only sender counts no packets, in case the sender hides its loss. That takes the answer from the basic scene of a relay's loss.
 
 **Left.** The [twins](../twin-worlds.md).
 

@@ -2,7 +2,7 @@
 
 Superseded by [numbered erasures](../numbered-erasures.md).
 
-**How it showed.** A tester filled the audit logs' disk. An erasure that was made meanwhile got 200 and had no entry, so a restore brought its room back for good.
+**How it showed.** An experiment filled the audit logs' disk. An erasure that was made meanwhile got 200 and had no entry, so a restore brought its room back for good.
 After one that was made once there was room again, `erase again` stopped before its first erasure.
 
 **Cause.** A failed write counted as a finished one. It also left half a line, to which the next entry was added, and one unreadable line ended the command.

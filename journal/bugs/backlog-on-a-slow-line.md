@@ -1,6 +1,6 @@
 # A backlog never got through a slow line
 
-**How it showed.** A tester put the Go client behind a proxy that passes no WebSocket, cut its line for 90 s, and gave it back at 64 kbit/s. 9 of 221 reports were saved.
+**How it showed.** An experiment put the Go client behind a proxy that passes no WebSocket, cut its line for 90 s, and gave it back at 64 kbit/s. 9 of 221 reports were saved.
 With a round trip of 1.5 s, no report had a time exchange.
 
 | cause | fix |
@@ -9,7 +9,7 @@ With a round trip of 1.5 s, no report had a time exchange.
 | The Go client kept one open question for the time, and replaced it each second | It keeps 16, as the browser client does |
 | When posting, it asked only while no report was ready, which on such a line is never | A question that is due goes before the reports |
 
-**Failed try.** Doubling only after a post of under 2.5 s. A second tester showed that a client with a longer round trip then stayed at 4 KiB, and fell behind for good.
+**Failed try.** Doubling only after a post of under 2.5 s. A second experiment showed that a client with a longer round trip then stayed at 4 KiB, and fell behind for good.
 
 **Tests.** `TestPostsGrowOnALongLineAndSettleOnANarrowOne`, `TestABacklogGetsThroughALineThatCarriesOnlySmallPosts`, `TestAnAnswerThatOutlastsTheNextQuestionCounts` and `web/client/test/slow_line.test.ts`.
 

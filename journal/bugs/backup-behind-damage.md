@@ -1,6 +1,6 @@
 # A backup left out the rooms behind a damaged index
 
-**How it showed.** A tester changed one byte in a pack's head. The cluster still answered on all its ten rooms, but every backup lacked them, said that the archive had lost them, and replaced the last whole one.
+**How it showed.** An experiment changed one byte in a pack's head. The cluster still answered on all its ten rooms, but every backup lacked them, said that the archive had lost them, and replaced the last whole one.
 No damage to the bytes was needed: a pack that is lost within `--keep-local` is written again with zeros for an erased room's index, and a rebuilt copy then did the same.
 
 **Cause.** Tickets find an extent by the catalog. A backup read the pack from its start, and stopped at the first section that failed its checksum. So did a rebuilt copy that was bringing the pack back to its disk.

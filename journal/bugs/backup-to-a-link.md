@@ -1,6 +1,6 @@
 # A backup replaced a link or a pipe
 
-**How it showed.** A tester gave `backup` a link to another disk, and a link to a pipe. It succeeded, with a regular file in the link's place. The target stayed stale, and the pipe's reader got nothing.
+**How it showed.** An experiment gave `backup` a link to another disk, and a link to a pipe. It succeeded, with a regular file in the link's place. The target stayed stale, and the pipe's reader got nothing.
 
 **Cause.** The finished file is renamed over the name, and the check of what may be replaced passed anything of size 0.
 

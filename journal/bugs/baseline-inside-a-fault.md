@@ -1,6 +1,6 @@
 # A relay's long loss was blamed on the host
 
-**How it showed.** A tester saw an episode inside a long fault blame the host's uplink, where a ticket on that span was `inconclusive`. There the host was at fault.
+**How it showed.** An experiment saw an episode inside a long fault blame the host's uplink, where a ticket on that span was `inconclusive`. There the host was at fault.
 A review of the cause then built the wrong answer: a relay that had lost 45% for minutes got the host blamed, in the episode and in the host's own ticket.
 
 **Cause.** An audience's counts are read from 30 s before the span, so an older fault seemed to start there. The 30 s before that were taken as the relay's usual pace of answers.

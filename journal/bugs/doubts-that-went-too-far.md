@@ -1,6 +1,6 @@
 # Doubts that went too far, and two that were missing
 
-Found by a tester, who played the same scripted reports to 3.0.0 and to the rules of [the wrong verdicts' fixes](misjudged.md). The reload was also seen in Chromium.
+Found by an experiment that played the same scripted reports to 3.0.0 and to the rules of [the wrong verdicts' fixes](misjudged.md). The reload was also seen in Chromium.
 
 | how it showed | cause | fix | case in `testdata/scripted` |
 | --- | --- | --- | --- |

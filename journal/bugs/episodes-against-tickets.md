@@ -1,6 +1,6 @@
 # A room's episodes disagreed with its tickets, and a host's fault had no incident
 
-**How it showed.** A tester found an `inconclusive` episode whose tickets blamed a relay that hit 6 of 27 viewers.
+**How it showed.** An experiment found an `inconclusive` episode whose tickets blamed a relay that hit 6 of 27 viewers.
 Another's scripted host lost 90% of their packets with a steady `rtt_ms`: viewers' tickets blamed the host, the host's own was `inconclusive`, and there was no incident.
 A generator, which held tickets against episodes and incidents on 24 new seeds of every simulated kind, found more. In one call of two, the episode blamed a sender for a stopped relay.
 

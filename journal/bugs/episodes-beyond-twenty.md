@@ -1,6 +1,6 @@
 # A person's page listed 21 of 40 episodes
 
-**How it showed.** A tester gave a viewer 40 outages in 50 minutes. The page listed 21, with no sign of more.
+**How it showed.** An experiment gave a viewer 40 outages in 50 minutes. The page listed 21, with no sign of more.
 
 **Cause.** It showed one verdict an hour, and a verdict lists 20 episodes beside the worst.
 

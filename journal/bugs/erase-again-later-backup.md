@@ -2,7 +2,7 @@
 
 Superseded by [numbered erasures](../numbered-erasures.md).
 
-**How it showed.** A tester followed the runbook, and let the regular job write `backup.zip` again after the restore. The command found no erasure since that backup, and succeeded. The erased room and name were served.
+**How it showed.** An experiment followed the runbook, and let the regular job write `backup.zip` again after the restore. The command found no erasure since that backup, and succeeded. The erased room and name were served.
 
 **Cause.** It took a backup to lack only the erasures after its own time. One of a restored cluster also lacks those that have not been repeated yet.
 

@@ -2,7 +2,7 @@
 
 Superseded by [numbered erasures](../numbered-erasures.md).
 
-**How it showed.** A tester erased a person, registered a past stay of theirs in another room, which was stored without the name, and issued a verdict on somebody else there. `erase again` deleted that verdict.
+**How it showed.** An experiment erased a person, registered a past stay of theirs in another room, which was stored without the name, and issued a verdict on somebody else there. `erase again` deleted that verdict.
 
 **Cause.** Erasing a name takes all of a room's notes, and a repeat concerns any room in which the person had joined by then.
 

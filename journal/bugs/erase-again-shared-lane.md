@@ -16,7 +16,7 @@ Two checks guard the later meeting. The copy that reads must find as many report
 
 **Failed try.** The note that a lane's earlier votes have gone was first put under the lane's own id. It merged with the later meeting's notes, and another room's incident was not judged again.
 
-**What it broke.** A tester found two faults in the first version, both with thin backups.
+**What it broke.** An experiment found two faults in the first version, both with thin backups.
 
 | fault | fix | test |
 | --- | --- | --- |

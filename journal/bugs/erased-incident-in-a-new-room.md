@@ -1,6 +1,6 @@
 # An erased meeting's incident was stored in the next room of its id
 
-**How it showed.** A tester erased a room and used its id again at once. The erased meeting's incident was listed for some seconds, and posted to the webhook with its sender's id.
+**How it showed.** An experiment erased a room and used its id again at once. The erased meeting's incident was listed for some seconds, and posted to the webhook with its sender's id.
 
 **Cause.** A judgement names its room by id alone, and reaches the shard up to a round after it read the reports.
 

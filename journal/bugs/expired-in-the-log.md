@@ -1,6 +1,6 @@
 # Expired names stayed in the log while a node was dead
 
-**How it showed.** A tester killed one of three nodes, and let a session expire. After 15 retentions its name was still in both live nodes' logs.
+**How it showed.** An experiment killed one of three nodes, and let a session expire. After 15 retentions its name was still in both live nodes' logs.
 
 **Cause.** The log is kept for a copy that is away until it has 512 MiB, or something is erased. Expiry was no erasure.
 

@@ -1,6 +1,6 @@
 # False alarms of `drive` and `reuse`
 
-A tester found both. The product was right, and did not change.
+An experiment found both. The product was right, and did not change.
 
 | how it showed | cause | fix |
 | --- | --- | --- |

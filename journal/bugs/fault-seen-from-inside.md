@@ -1,6 +1,6 @@
 # A sender's fault vanished from a span that began inside it
 
-**How it showed.** A tester held timelines against incidents. In 6 of 21 faults of a starved screen or a dead microphone, a span within the fault had no episode, and a moment said 2 were hit where 233 were.
+**How it showed.** An experiment held timelines against incidents. In 6 of 21 faults of a starved screen or a dead microphone, a span within the fault had no episode, and a moment said 2 were hit where 233 were.
 A sender who said `muted` while sending had tickets and an incident, and never an episode.
 
 | cause | fix |
@@ -13,4 +13,4 @@ A sender who said `muted` while sending had tickets and an incident, and never a
 
 **Cost.** A timeline or a moment reads 74 s more of each sender's reports. It was not timed.
 
-The tester also saw an episode blame the host where a ticket was `inconclusive`. That had [another cause](baseline-inside-a-fault.md).
+The experiment also saw an episode blame the host where a ticket was `inconclusive`. That had [another cause](baseline-inside-a-fault.md).

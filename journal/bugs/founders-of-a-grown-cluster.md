@@ -2,7 +2,7 @@
 
 Superseded by [init](../init.md).
 
-**How it showed.** A tester grew a cluster, drained its three founders, emptied their directories and started them together. In 3 of 4 runs they were ready, called every saved room unknown, and acknowledged reports that the real cluster never saw.
+**How it showed.** An experiment grew a cluster, drained its three founders, emptied their directories and started them together. In 3 of 4 runs they were ready, called every saved room unknown, and acknowledged reports that the real cluster never saw.
 
 **Cause.** Several empty founders founded at once. Only a member's poll, which comes once a second, could stop them. The guards of a lone founder did not apply.
 
@@ -13,11 +13,11 @@ Away from loopback, `status` also asks for a `--peers` that cannot found.
 
 **Not chosen.** Refusing joiners until the founders' flags have changed, as for a lone one: every cluster's growth would fail as it is documented. Having a new cluster step back when another's member polls it: a node that is left over would stop a restored cluster.
 
-**Restores.** A tester found two bugs that this left. Founders always joined an old node that still ran, and the `vouch` that `status` then advised lost rooms that the backup had. And a second restore under the same path waited for ever for the old members.
+**Restores.** An experiment found two bugs that this left. Founders always joined an old node that still ran, and the `vouch` that `status` then advised lost rooms that the backup had. And a second restore under the same path waited for ever for the old members.
 A warning and a step in the runbook were tried first, and mended neither. Now the founders ask the members that they had. They restore if those are empty. If the old cluster runs and cannot take them back whole, or may be down or cut off, they refuse to start.
 Tests: `TestALaterBackupIsRestoredOnceEveryNodeIsEmpty`, `TestTheSameBackupIsRestoredOnceEveryNodeIsEmpty`, `TestFoundersRefuseARestoreWhileAnOldNodeRuns`, `TestFoundersThatKeptTheirRestoreFoundNoSecondCluster`, `TestFoundersThatKeptTheirRestoreFindTheirCluster`, `TestANodeThatJoinsSaysThatItsBackupWasNotRestored`.
 
-**Failed try.** The founders also restored if the backup had been replaced and the other members' machines refused connections for 15 s. A tester first cut those off by a proxy that closed each connection (`TestAMemberWhoseConnectionsAreClosedIsNotTakenForGone`).
+**Failed try.** The founders also restored if the backup had been replaced and the other members' machines refused connections for 15 s. An experiment first cut those off by a proxy that closed each connection (`TestAMemberWhoseConnectionsAreClosedIsNotTakenForGone`).
 A review then showed that the rule itself is wrong: the regular job replaces the file, and members can be down for longer. It is gone, and the refusal says which file to delete.
 `TestALaterBackupUnderTheSamePathIsRestoredOnlyOnTheOperatorsWord`.
 

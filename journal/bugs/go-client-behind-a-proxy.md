@@ -1,6 +1,6 @@
 # A Go client that had to post could stop for good, or start late
 
-A tester found both, behind a proxy that passes no WebSocket.
+An experiment found both, behind a proxy that passes no WebSocket.
 
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |

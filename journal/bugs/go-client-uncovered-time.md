@@ -1,6 +1,6 @@
 # The Go client let waking time pass for a sleep
 
-**How it showed.** A tester's app made no report for 95 s, or had ten reports refused as invalid, during the host's outage. It got a final "No episode" with full coverage.
+**How it showed.** An experiment's app made no report for 95 s, or had ten reports refused as invalid, during the host's outage. It got a final "No episode" with full coverage.
 
 **Cause.** The next report had the next `seq` and a `dur` of one second. The rules read the time between as a sleep, which excuses a freeze.
 

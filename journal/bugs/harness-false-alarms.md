@@ -1,6 +1,6 @@
 # False alarms of the fault harness
 
-A tester traced the first two, and an upgrade run showed the third. No limit, workload or seed was changed.
+The first two were traced from their records, and an upgrade run showed the third. No limit, workload or seed was changed.
 
 | how it showed | cause | fix |
 | --- | --- | --- |

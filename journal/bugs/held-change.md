@@ -9,7 +9,7 @@ That needs the connection to stay open, as behind a proxy. With it closed, 0 of 
 The cluster's own changes of the map do not count. A second copy of a change that is in force succeeds, and alters nothing.
 The commands take the version from `/v1/status`, and ask again if that node was behind. A request without one gets that of the process that reads it, and a newer one only while its caller waits.
 
-**A gap.** Such a copy first left the map as it was. A tester called a held change off at a node that was behind, which looks the same, and the held change still landed. It now counts as a change.
+**A gap.** Such a copy first left the map as it was. An experiment called a held change off at a node that was behind, which looks the same, and the held change still landed. It now counts as a change.
 
 **Tests.** `TestACallOffCountsThoughItsSenderIsBehind`, `TestAChangeThatWasHeldUpUndoesNoLaterOne` and `TestAChangeNamesTheMapThatItFollows`. The stopped node again: 0 of 3.
 

@@ -2,7 +2,7 @@
 
 Superseded by [a clock for each gateway](../gateway-clocks.md).
 
-**How it showed.** A tester paused one of three nodes that 900 clients streamed to, under an allowance of 15 s. Over 1,600 reports were late, and 12 of 20 finals were revised. A kill made none late.
+**How it showed.** An experiment paused one of three nodes that 900 clients streamed to, under an allowance of 15 s. Over 1,600 reports were late, and 12 of 20 finals were revised. A kill made none late.
 
 **Cause.** A silent node paused the allowance for 8 s. Its sockets stay open, so its clients leave only when an ack is overdue: after 20 s, or 45 s at a gateway with over 200 streams.
 

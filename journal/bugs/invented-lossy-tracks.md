@@ -1,6 +1,6 @@
 # Invented lossy tracks held up other rooms' incidents
 
-**How it showed.** A tester had 12 sessions in each of 8 rooms post 16 reports of 256 lossy tracks, each with a new id. An honest room's incident then did not open in 85 s, and those rooms' timelines were refused after 13 to 18 s.
+**How it showed.** An experiment had 12 sessions in each of 8 rooms post 16 reports of 256 lossy tracks, each with a new id. An honest room's incident then did not open in 85 s, and those rooms' timelines were refused after 13 to 18 s.
 
 **Cause.** An episode named all 49,152 streams. Its list was searched for each new one, and again for each track of the room.
 
@@ -12,11 +12,11 @@
 
 ## They still held all the monitor's turns
 
-**How it showed.** The work was now linear, and still large. With eight such rooms, another tester saw the honest incident after 23 s, against 1 s.
+**How it showed.** The work was now linear, and still large. With eight such rooms, another experiment saw the honest incident after 23 s, against 1 s.
 
 **Cause.** Judgements took their turns in order, and each of those rooms' held one for 10 s.
 
-**Fix.** While no turn is free, a case gets one of two express turns of 0.5 s. If that is too short, it waits for a regular one. In one run each on a crowded machine, the tester's script saw the incident after 37 s without that, and after 2 s with it.
+**Fix.** While no turn is free, a case gets one of two express turns of 0.5 s. If that is too short, it waits for a regular one. In one run each on a crowded machine, the experiment saw the incident after 37 s without that, and after 2 s with it.
 
 **Test.** `TestCostlyCasesHoldUpNoCheapOne` in `internal/cluster/monitor`.
 

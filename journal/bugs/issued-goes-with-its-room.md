@@ -1,6 +1,6 @@
 # An issued verdict went with its idle room
 
-**How it showed.** A tester issued a verdict 60 s after a call, under a retention of 200 s. It was gone at the age of 140 s. At the default, one that is issued on a call's sixth day lasted a day.
+**How it showed.** An experiment issued a verdict 60 s after a call, under a retention of 200 s. It was gone at the age of 140 s. At the default, one that is issued on a call's sixth day lasted a day.
 
 **Cause.** A room is unknown once its lane has not changed for the retention, and storing a note was no change.
 

@@ -2,7 +2,7 @@
 
 Superseded by [a clock for each gateway](../gateway-clocks.md).
 
-**How it showed.** A tester killed all nodes for 45 s. The backend retried a registration every 5 s, and the room's clients their posts every second. In 10 of 10 rooms a ticket went `final`, and then `revised`.
+**How it showed.** An experiment killed all nodes for 45 s. The backend retried a registration every 5 s, and the room's clients their posts every second. In 10 of 10 rooms a ticket went `final`, and then `revised`.
 
 **Cause.** An outage paused only the allowance. Once the sessions that a lane knew had sent their backlog, its watermark crossed the whole outage, and the registration that had been refused was late.
 

@@ -2,7 +2,7 @@
 
 [Controls](../controls.md) supersede what this says of relays that fail in part.
 
-Two generators found these: the simulator on new seeds, also with one field taken out of every report, and a tester's scripted rooms with noise and few fields.
+Two generators found these: the simulator on new seeds, also with one field taken out of every report, and an experiment's scripted rooms with noise and few fields.
 Each fix is a doubt, so a wrong verdict becomes `inconclusive`.
 
 | how it showed | cause | fix |
@@ -23,7 +23,7 @@ Eight rarer ones had a room or a few each, and have a row in the tables.
 **Tests.** `internal/diagnosis/rules/misjudged_test.go`, and `doubts_test.go` and `absent_test.go` in `internal/tools/grade`.
 
 **A failed try.** The first doubt of noisy round trips took back a real mediasoup's stop on a busy machine, whose late checks were few. They were 7 s long, so their length counts too.
-The first doubt of an uplink beside a viewer's queue needed only one slow round trip, as a tester showed. It now takes most of those of 10 s.
+The first doubt of an uplink beside a viewer's queue needed only one slow round trip, as an experiment showed. It now takes most of those of 10 s.
 
 **Left.** With no `relay` in any report, a relay's only viewer is still blamed for its fault. That has [the same reports](../twin-worlds.md) as one viewer's loss, and so has a viewer's fault that matches their relay's to the second.
 

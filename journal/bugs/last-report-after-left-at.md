@@ -1,6 +1,6 @@
 # `left_at` closed the window on a session's last reports
 
-**How it showed.** A tester held up a viewer's last report for 40 s and registered her true `left_at` at once. The verdict was `final`, and then `revised`. With a clock 3 s fast and no exchanges, four reports were missed, and the final said "no episode".
+**How it showed.** An experiment held up a viewer's last report for 40 s and registered her true `left_at` at once. The verdict was `final`, and then `revised`. With a clock 3 s fast and no exchanges, four reports were missed, and the final said "no episode".
 
 **Cause.** A session was settled if `left_at` was under 900 ms after its newest report's placed end. Nine last reports in ten are shorter than that, and the placement's error was left out.
 

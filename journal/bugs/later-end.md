@@ -1,6 +1,6 @@
 # The webhook never heard an incident's real end
 
-**How it showed.** A tester had a fault's viewers deliver their reports a minute late, within the allowance. The webhook heard that it had ended after 15 s. It had lasted 55 s, and only `/v1/incidents` ever said so.
+**How it showed.** An experiment had a fault's viewers deliver their reports a minute late, within the allowance. The webhook heard that it had ended after 15 s. It had lasted 55 s, and only `/v1/incidents` ever said so.
 
 **Cause.** An incident that had ended gave events again only if a judgement found it still going on.
 

@@ -1,6 +1,6 @@
 # A customer's link named an end that it did not reach
 
-**How it showed.** A tester's link got 404 when the retention had passed, long before its `expires_at`.
+**How it showed.** An experiment's link got 404 when the retention had passed, long before its `expires_at`.
 
 **Cause.** The view is a note, which expires with the retention. The end was worked out from `life` alone.
 

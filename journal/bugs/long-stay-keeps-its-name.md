@@ -1,6 +1,6 @@
 # `erase person` missed a long stay
 
-**How it showed.** A tester registered a session that had joined 12 days before, with its `left_at`. Two seals later the search for its id was empty. `erase person` succeeded, and the name was still served.
+**How it showed.** An experiment registered a session that had joined 12 days before, with its `left_at`. Two seals later the search for its id was empty. `erase person` succeeded, and the name was still served.
 
 **Cause.** The erasure goes by the people index, whose postings go two days after their day has expired. Only a registration without `left_at` made a later one. A session that reports for long on one token, or that a wrong time keeps, lost its last posting too.
 
@@ -8,7 +8,7 @@
 
 **Not chosen.** To have the seal keep the postings of sessions that are still there. It would read a roster for each, and a search could miss one that moves to another day meanwhile.
 
-**A second try.** A tester then found that the pass missed lanes of release 1.0.0 that 2.0.0 had indexed, as they do not say when they were made. Their last clearing out, which is no earlier, stands in for that.
+**A second try.** An experiment then found that the pass missed lanes of release 1.0.0 that 2.0.0 had indexed, as they do not say when they were made. Their last clearing out, which is no earlier, stands in for that.
 
 **Test.** `TestASessionIsFoundByItsIDForAsLongAsItIsKept` in `internal/cluster/shard`.
 

@@ -21,7 +21,7 @@ The count is over the whole room, and the limit is on one session's own reports,
 If nobody watches those, as where a relay gives each viewer ids of their own, the earlier answer or refusal stands.
 
 **Test.** `TestHundredsOfTinyFloodsLeaveTheirRoomATimeline`: the timeline, two tickets and the incident, in one lane and in several.
-A tester saw that far fewer sessions pass the limit on a timeline's cells. Such a timeline is narrowed too: `TestDozensOfLastingFloodsLeaveTheirRoomATimeline`.
+An experiment saw that far fewer sessions pass the limit on a timeline's cells. Such a timeline is narrowed too: `TestDozensOfLastingFloodsLeaveTheirRoomATimeline`.
 
 **Not chosen.** Still lower limits on a session. They would silently drop a gallery's real viewers.
 

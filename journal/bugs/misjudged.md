@@ -24,7 +24,7 @@ Some 300,000 final and 1,100,000 provisional verdicts were graded, with every fa
 
 Six kinds that this left open [were mended later](last-misjudged.md).
 
-**Not done.** Each of these doubts would have cost far more right answers than it took away wrong ones, and the last two would cost the brief's scenes theirs.
+**Not done.** Each of these doubts would have cost far more right answers than it took away wrong ones, and the last two would cost the basic scenes theirs.
 
 | doubt | wrong finals | right finals |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # A moved archive kept expired packs for ever
 
-**How it showed.** A tester moved an archive as the docs say, by copying it twice. A pack that expired between the two copies stayed in the new one, with a room that had been erased meanwhile.
+**How it showed.** An experiment moved an archive as the docs say, by copying it twice. A pack that expired between the two copies stayed in the new one, with a room that had been erased meanwhile.
 
 **Cause.** A shard deletes only the packs in its catalog, and had forgotten that one.
 

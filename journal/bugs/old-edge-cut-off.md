@@ -2,7 +2,7 @@
 
 The counting of edges is superseded by [a clock for each gateway](../gateway-clocks.md), and the rolling upgrade by [the upgrade with one stop](../one-stop-upgrade.md).
 
-**How it showed.** A tester upgraded the nodes, and cut the old edges from them for 7 s. The cluster's version rose, and those edges were refused until they were upgraded.
+**How it showed.** An experiment upgraded the nodes, and cut the old edges from them for 7 s. The cluster's version rose, and those edges were refused until they were upgraded.
 
 **Cause.** Five seconds of silence counted as the end of all old edges, goodbye or not.
 

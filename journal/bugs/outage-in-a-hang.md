@@ -1,6 +1,6 @@
 # An outage behind a dialog was taken for a sleep
 
-**How it showed.** A tester kept a `confirm()` open for 14 s in Chromium, while the host's uplink was out for 9 s. That viewer got a final "no episode".
+**How it showed.** An experiment kept a `confirm()` open for 14 s in Chromium, while the host's uplink was out for 9 s. That viewer got a final "no episode".
 
 **Cause.** An interval of over 10 s with under half the usual packets counted as a sleep, and its counters were dropped. An outage gives just that.
 

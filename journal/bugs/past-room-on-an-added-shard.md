@@ -1,6 +1,6 @@
 # A past room on an added shard left a final incident wrong
 
-**How it showed.** A tester grew a cluster, and then loaded healthy calls from the time of a relay's final incident. It stayed "3 of 3 viewers", where `diagnose --incidents` found none. On founding shards it was withdrawn.
+**How it showed.** An experiment grew a cluster, and then loaded healthy calls from the time of a relay's final incident. It stayed "3 of 3 viewers", where `diagnose --incidents` found none. On founding shards it was withdrawn.
 
 **Cause.** Readers take an added shard's votes from before its beginning as late. Counting went only by the relay's watermark there, which is 0 until somebody starts it, and so left no note of a change.
 

@@ -1,6 +1,6 @@
 # One damaged pack stopped the count after an upgrade
 
-**How it showed.** A tester inverted one byte of a pack that held history of 1.0.0, and upgraded. Every verdict on the time before the upgrade that needed other rooms stayed `provisional`.
+**How it showed.** An experiment inverted one byte of a pack that held history of 1.0.0, and upgraded. Every verdict on the time before the upgrade that needed other rooms stayed `provisional`.
 By the same code, no later room of that shard had its incidents judged again.
 
 **Cause.** The recount went through lanes in order, and tried one that it could not read for ever.
@@ -11,5 +11,5 @@ By the same code, no later room of that shard had its incidents judged again.
 
 **Not chosen.** Counting on without the lane. Its pack may come back, and finals would have been given on part of the evidence.
 
-**Cost.** Verdicts that need other rooms within 15 minutes of the unreadable room still wait, on any relay, as its relays are in the pack too. The tester's rooms all shared that time.
+**Cost.** Verdicts that need other rooms within 15 minutes of the unreadable room still wait, on any relay, as its relays are in the pack too. The experiment's rooms all shared that time.
 With 1,024 lanes deferred on a shard, the pass waits as before.

@@ -3,7 +3,7 @@
 Superseded by [a clock for each gateway](../gateway-clocks.md).
 
 **How it showed.** A review of [the fix for outages](joining-in-an-outage.md) found it. A registration got 429 or 503, its room was empty or the others got through, and the retry was `late`.
-So was one that only waited 2 s in a gateway's queue. A tester saw the same in a large room whose first lane's shard was down, as the further lanes moved on. Another review suspected that a lane's standstill did not hold its relay, and a test confirmed that.
+So was one that only waited 2 s in a gateway's queue. An experiment saw the same in a large room whose first lane's shard was down, as the further lanes moved on. Another review suspected that a lane's standstill did not hold its relay, and a test confirmed that.
 
 **Cause.** No lane knows of a session before it is registered, and the one process that did told nobody. A standstill bounded the lane's watermark, but the lane's claim on its relays went by its frontier.
 
@@ -14,12 +14,12 @@ So was one that only waited 2 s in a gateway's queue. A tester saw the same in a
 - A gateway that is cut off can tell nobody. So the start of any pause holds the shard's watermarks, for at most 30 s. The earlier try held them throughout, which let a dead edge stop all finals for 10 minutes.
 - A lane's standstill is part of its claim.
 
-**A second try.** A tester showed three gaps. A full gateway refused before the route could tell anybody, so it now serves registrations on the connections that it takes in to refuse.
+**A second try.** An experiment showed three gaps. A full gateway refused before the route could tell anybody, so it now serves registrations on the connections that it takes in to refuse.
 A restarting gateway paused nothing, and one that was lost during another pause started no wait. Each gateway that falls silent or says goodbye now has all rooms wait, for up to 30 s.
 
 A backend that loaded past rooms also stopped every live room, as its calls were slow. A `joined_at` of over 10 minutes ago no longer counts, and rooms that are not named wait for the allowance at most.
 
-A tester then showed that a backend which keeps repeating a large roster stopped its room for up to 10 minutes, though each call got 200. In its first second, a call now holds the room one allowance back at most.
+An experiment then showed that a backend which keeps repeating a large roster stopped its room for up to 10 minutes, though each call got 200. In its first second, a call now holds the room one allowance back at most.
 
 **Not chosen.** To bound a room's wait by the allowance. That runs on a further lane's shard while the first lane's is down, so the bound is 10 minutes.
 Or to end a room's wait when the retry succeeds. It may come through another gateway, and others may still be refused.

@@ -2,7 +2,7 @@
 
 Superseded by [a clock for each gateway](../gateway-clocks.md).
 
-**How it showed.** A tester registered five calls 80 s before they began, with an allowance of 70 s. They delivered 60 s late. A sixth call's verdict was `final` without them, and then `revised`.
+**How it showed.** An experiment registered five calls 80 s before they began, with an allowance of 70 s. They delivered 60 s late. A sixth call's verdict was `final` without them, and then `revised`.
 
 **Cause.** The hold of a session that has not reported was dated from its registration, and the claim of a lane that had been idle for the allowance was dropped.
 

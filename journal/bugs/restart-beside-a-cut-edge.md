@@ -2,7 +2,7 @@
 
 Superseded by [a clock for each gateway](../gateway-clocks.md).
 
-**How it showed.** A tester cut one of two edges off. The other was stopped with the nodes, or stayed down for over 2 minutes. Once it was back the allowance ran, and the first one's reports overturned finals.
+**How it showed.** An experiment cut one of two edges off. The other was stopped with the nodes, or stayed down for over 2 minutes. Once it was back the allowance ran, and the first one's reports overturned finals.
 
 **Cause.** The goodbye lowered the count to one, and the return filled that. A clean stop kept the earlier count only if none was left, and a goodbye's place was forgotten after 2 minutes.
 

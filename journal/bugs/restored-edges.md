@@ -2,7 +2,7 @@
 
 Superseded by [a clock for each gateway](../gateway-clocks.md).
 
-**How it showed.** A tester restored a cluster whose clients use an edge, and restarted the edge a minute after the nodes. Live rooms' verdicts had turned `final` without the clients' backlog, and then became `revised`. After a restart on the old disks they wait.
+**How it showed.** An experiment restored a cluster whose clients use an edge, and restarted the edge a minute after the nodes. Live rooms' verdicts had turned `final` without the clients' backlog, and then became `revised`. After a restart on the old disks they wait.
 
 **Cause.** The number of edges to expect was only in the nodes' directories. And an old edge, which refuses everything, told the new nodes that it was well unless a client had just tried it.
 

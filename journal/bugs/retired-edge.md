@@ -2,7 +2,7 @@
 
 Superseded by [a clock for each gateway](../gateway-clocks.md).
 
-**How it showed.** A tester stopped a node, then an edge, and started the node 130 s later. The rooms on its shards stayed provisional for `edge_missing`.
+**How it showed.** An experiment stopped a node, then an edge, and started the node 130 s later. The rooms on its shards stayed provisional for `edge_missing`.
 
 **Cause.** A starting node took the highest count of edges, its own file's included. The others remember a goodbye for only two minutes.
 

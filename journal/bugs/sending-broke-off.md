@@ -1,6 +1,6 @@
 # A host whose sending broke off was misjudged
 
-A tester found these in Chromium.
+An experiment found these in Chromium.
 
 | how it showed | cause | fix |
 | --- | --- | --- |
@@ -9,9 +9,9 @@ A tester found these in Chromium.
 | The app closed its connection as the line died, and viewers were told that the camera was off | A track that is not listed counted as off | With a track on and then no connection for over 4 s, it is `inconclusive` |
 | A host's browser was stopped for 14 s, and their uplink was blamed | The client took it for a sleep, and a sender with no reports on a time was taken to be cut off | A gap between two reports in a row puts the device first among the suspects |
 
-**What that broke.** A second tester ended a broadcast by stopping the tracks and closing the connection, and got `inconclusive`. No report had seen the stop. The client now lists such tracks once more, as `muted`.
-A muted sender gets no feedback, so that silence must not count. Asking only the last report about it missed a host who stops their tracks after the line has died, as a third tester showed.
-That tester also got "no episode" for a loss of 1.2 s while the least silence was 1.5 s.
+**What that broke.** A second experiment ended a broadcast by stopping the tracks and closing the connection, and got `inconclusive`. No report had seen the stop. The client now lists such tracks once more, as `muted`.
+A muted sender gets no feedback, so that silence must not count. Asking only the last report about it missed a host who stops their tracks after the line has died, as a third experiment showed.
+That experiment also got "no episode" for a loss of 1.2 s while the least silence was 1.5 s.
 
 **Tests.** The cases `chromium-host-*` in `internal/diagnosis/rules/testdata/cases`, and "a connection that is closed" in `web/client/test/evidence.test.ts`.
 

@@ -1,6 +1,6 @@
 # `ask` on its own output asked other tickets
 
-**How it showed.** A tester ran `ask` on a sheet that it had answered. Rows that had been asked back got final verdicts on another room or person, and the participant `@tom:example.org` was no longer found.
+**How it showed.** An experiment ran `ask` on a sheet that it had answered. Rows that had been asked back got final verdicts on another room or person, and the participant `@tom:example.org` was no longer found.
 
 **Cause.** The output has an apostrophe before a formula's sign, also at the start of a line within a cell. It was read back as text, so `'-- ` began no signature, and a forward's divider was none.
 

@@ -1,6 +1,6 @@
 # A newcomer's slow clock revised finals, though nothing came late
 
-**How it showed.** A tester had a viewer join with a clock 45 s slow. Her first report had no exchange, her second had, and both came in one request, in time. Another viewer's final verdict was `revised` for good.
+**How it showed.** An experiment had a viewer join with a clock 45 s slow. Her first report had no exchange, her second had, and both came in one request, in time. Another viewer's final verdict was `revised` for good.
 
 **Cause.** The first report was counted as late at its own `t`, and again as it moved from there.
 

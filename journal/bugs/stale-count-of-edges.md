@@ -11,9 +11,9 @@ or no longer expected a dead one, which makes its clients' reports late.
 **Fix.** From cluster version 4 a count also has the real time of its last fall, and when all its edges were last heard. It is out of date only if another fell after both.
 A running node that lacks edges takes the goodbyes that it missed. It takes no count from a node that gave an edge up, as that may be the one that was cut off.
 
-A tester then had a node hang through a goodbye. On waking it read the edge's earlier signals as new, and so refused the others' word. What a node hears within 3 s of waking now dates nothing: `TestANodeThatHungLearnsThatAnEdgeHasRetired`.
+An experiment then had a node hang through a goodbye. On waking it read the edge's earlier signals as new, and so refused the others' word. What a node hears within 3 s of waking now dates nothing: `TestANodeThatHungLearnsThatAnEdgeHasRetired`.
 After a hang of over 2 minutes the others no longer name the edge, and the node waits 2 minutes for it.
-A tester showed the same when only the link to the node stalled, so that its own ticks had no gap. The first 3 s of signals from an edge that had been silent with no goodbye now date nothing either: `TestANodeWhoseLinkStalledLearnsThatAnEdgeHasRetired`.
+An experiment showed the same when only the link to the node stalled, so that its own ticks had no gap. The first 3 s of signals from an edge that had been silent with no goodbye now date nothing either: `TestANodeWhoseLinkStalledLearnsThatAnEdgeHasRetired`.
 The root remains: a signal has no time of sending, so a backlog that takes over 3 s to arrive still counts as new.
 
 **Not chosen.** To let running nodes take a higher count too. One that cannot hear an edge which the others do would then pause for good.

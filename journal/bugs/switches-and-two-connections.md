@@ -1,6 +1,6 @@
 # Wrong verdicts beside a host's switches, and when one of two connections is closed
 
-A tester found these with real Chromium.
+An experiment found these with real Chromium.
 
 | how it showed | cause | fix |
 | --- | --- | --- |
@@ -9,7 +9,7 @@ A tester found these with real Chromium.
 | A host stopped their camera's transceiver, and the relay was blamed until it answered the offer | The track was listed as on, and a sender with no counts shows no trouble | A track that loses all its counts may have been switched off |
 
 All are now `inconclusive`. The second needs the field `connection`, as a client without it may drop a track to say that it is off.
-A tester showed that its first form missed a connection that had died before it was closed, and one of a tab that was hidden for a moment.
+An experiment showed that its first form missed a connection that had died before it was closed, and one of a tab that was hidden for a moment.
 
 **Not chosen.** Excusing less around a switch. Reports do not say when in them it was, and a real relay takes time to resume a stream, so healthy rooms would get episodes.
 

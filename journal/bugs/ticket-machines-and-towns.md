@@ -2,7 +2,7 @@
 
 Its guards for the time, the day, the zone and the room are superseded by [weighing the readings](../weighing-readings.md).
 
-**How it showed.** A tester put "Assistant: Tom Lee" below `-- `, and the ticket became Tom's. The other two were left over from [the margins](ticket-margins.md).
+**How it showed.** An experiment put "Assistant: Tom Lee" below `-- `, and the ticket became Tom's. The other two were left over from [the margins](ticket-margins.md).
 
 | kind | now |
 | --- | --- |

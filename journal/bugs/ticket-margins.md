@@ -2,7 +2,7 @@
 
 Its guards for the time, the day, the zone and the room are superseded by [weighing the readings](../weighing-readings.md).
 
-**How it showed.** A tester wrote 100 fresh tickets from the manual, without sight of the code (set 17, model-written and model-labelled).
+**How it showed.** 100 fresh tickets were written from the manual, without sight of the code (set 17, model-written and model-labelled).
 The 70 ordinary ones had 7 needless questions and no misreading. Of the 30 hard ones 3 were misread: a `From` address in `.com.au`, a London phone number with no calling code,
 and "I went over to the company meeting and that one froze". Of 142 more, aimed at those kinds with the code in view, 89 were.
 

@@ -2,7 +2,7 @@
 
 Its guards for the time, the day, the zone and the room are superseded by [weighing the readings](../weighing-readings.md).
 
-**How it showed.** "Tom Lee, room 7731 froze at 2:30pm yesterday. Ohio here." was read in the desk's zone with no question. A tester found it.
+**How it showed.** "Tom Lee, room 7731 froze at 2:30pm yesterday. Ohio here." was read in the desk's zone with no question. An experiment found it.
 So were "Thanks, Texas", "London speaking" and "Customer Tom Lee Tulsa".
 
 **Cause.** `otherZone` dropped every sign whose word was taken for a name, whether or not it fitted anybody.

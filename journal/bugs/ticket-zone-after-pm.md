@@ -1,6 +1,6 @@
 # "2:14 p.m. ET" and "1 day 13 hours ago" were read in part
 
-**How it showed.** A tester got a final verdict on another time, with no question.
+**How it showed.** An experiment got a final verdict on another time, with no question.
 
 | ticket | cause | now |
 | --- | --- | --- |
@@ -10,7 +10,7 @@
 | `1 day 13 hours ago`, `1500 minutes ago` | the end of the length was read alone | it is asked about |
 | `am So.`, `day b4 yesterday` | the words were unknown | they are read |
 
-A second tester showed that the first fix read "2:14 p.m. CT scan slides" as Chicago. A zone that runs on into other words is now only a hint. `E.T.` and `UTC +5.5` are asked about.
+A second experiment showed that the first fix read "2:14 p.m. CT scan slides" as Chicago. A zone that runs on into other words is now only a hint. `E.T.` and `UTC +5.5` are asked about.
 
 **Test.** `TestNoZoneOrLengthIsReadInPart`.
 

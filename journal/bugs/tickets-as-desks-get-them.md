@@ -2,7 +2,7 @@
 
 Its guards for the time, the day, the zone and the room are superseded by [weighing the readings](../weighing-readings.md).
 
-**How it showed.** A tester's blind set had a needless question on 20 of 70 ordinary tickets, where one in five is allowed. None was misread.
+**How it showed.** A blind set had a needless question on 20 of 70 ordinary tickets, where one in five is allowed. None was misread.
 
 **Cause.** There is no single one. 360 more tickets, written as desks get them, had about as many causes as questions. These came up more than once.
 
@@ -30,7 +30,7 @@ A time such as "10:35" in a room that is open all day counts as a needless quest
 A hundred near misses, written for the looser rules, found 13 more misreadings, so "Ticket created:", "has asked" and "had to leave because" were taken out again.
 They also found older ones, now mended: "she called at 19:20 about a freeze", "Mark says I froze", and "yesterday" above a form's date.
 
-A tester's next blind set had 17 questions in 100 ordinary tickets, and no misreading there or in 30 hard ones. Aimed at these changes, the tester then found one new misreading,
+The next blind set had 17 questions in 100 ordinary tickets, and no misreading there or in 30 hard ones. Aimed at these changes, a further set then found one new misreading,
 "it froze in the class, which started at 20:05", and three old ones: a lone "Friday Okon" as the day, `Submitted: yesterday`, and a state named in passing. These now ask.
 
 **Tests.** `TestTicketsAsDesksGetThemAreReadWithFewQuestions`.

@@ -1,6 +1,6 @@
 # Incidents from before an upgrade stayed as release 2.0.0 had judged them
 
-**How it showed.** A tester stored 47 simulated rooms with 2.0.0, and upgraded. The list had 15 incidents where `diagnose` gave 19, and two more differed. A ticket blamed an encoder that hit 125 viewers, and the list had no such incident.
+**How it showed.** An experiment stored 47 simulated rooms with 2.0.0, and upgraded. The list had 15 incidents where `diagnose` gave 19, and two more differed. A ticket blamed an encoder that hit 125 viewers, and the list had no such incident.
 
 **Cause.** Nothing opened a judged slice again at cluster version 3. Only rooms of 1.0.0 were gone through.
 

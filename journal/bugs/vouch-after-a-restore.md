@@ -2,7 +2,7 @@
 
 What was not chosen here, and the cost, are superseded by [init](../init.md#telling-clusters-apart).
 
-**How it showed.** A tester restored a cluster of five as the runbook said, which emptied only the founders. The other two asked for a vouch, and got it. They were then ready, acknowledged reports that the restored cluster never had, and served erased names.
+**How it showed.** An experiment restored a cluster of five as the runbook said, which emptied only the founders. The other two asked for a vouch, and got it. They were then ready, acknowledged reports that the restored cluster never had, and served erased names.
 
 **Cause.** A member whose address answered for another cluster counted as merely absent.
 

@@ -1,6 +1,6 @@
 # A crashed session's last reports were exported past the retention
 
-**How it showed.** A tester let viewers without time exchanges crash in a room that stayed in use. Eight reports of each were still in the recording at four times the retention.
+**How it showed.** An experiment let viewers without time exchanges crash in a room that stayed in use. Eight reports of each were still in the recording at four times the retention.
 
 **Cause.** Reports that a missing neighbour could move wait in the lane's state, and only blocks expire.
 

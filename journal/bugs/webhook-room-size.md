@@ -1,6 +1,6 @@
 # The webhook passed over a sender whom few of a large room watched
 
-**How it showed.** A tester played a room of 200 viewers, of whom 45 watched the sender. The incident was listed, and the webhook, set to rooms of 50, heard nothing.
+**How it showed.** An experiment played a room of 200 viewers, of whom 45 watched the sender. The incident was listed, and the webhook, set to rooms of 50, heard nothing.
 
 **Cause.** The threshold was held against those who were compared.
 

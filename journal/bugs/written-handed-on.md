@@ -1,6 +1,6 @@
 # The next ticket was read as of the one before
 
-**How it showed.** A tester pasted one web form's ticket over another's. The console kept the first one's Written, so "just now" searched the wrong minutes and gave a final "No fault found".
+**How it showed.** An experiment pasted one web form's ticket over another's. The console kept the first one's Written, so "just now" searched the wrong minutes and gave a final "No fault found".
 
 **Cause.** An edit counted as mending a ticket if it left half of the text, and two tickets of one form share that much. Each key was also held against the text before it, so any text could be typed over.
 

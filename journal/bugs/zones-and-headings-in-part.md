@@ -2,7 +2,7 @@
 
 Its guards for the time, the day, the zone and the room are superseded by [weighing the readings](../weighing-readings.md).
 
-**How it showed.** A tester got a final "No episode" on the wrong hour, day or person.
+**How it showed.** An experiment got a final "No episode" on the wrong hour, day or person.
 
 | ticket or sheet | cause | now |
 | --- | --- | --- |
@@ -15,14 +15,14 @@ Its guards for the time, the day, the zone and the room are superseded by [weigh
 
 **Tests.** `passing/zones_in_part.jsonl` in `TestNoZoneOrLengthIsReadInPart`, and `TestASheetStopsAtWhatMayChangeThePersonOrTheDay`.
 
-**Cost.** Of the tester's 806 wordings of zones, 57 were misread and 650 asked back. Now 711 are asked back, and "my time" and "local time" are read in `tz`.
+**Cost.** Of the experiment's 806 wordings of zones, 57 were misread and 650 asked back. Now 711 are asked back, and "my time" and "local time" are read in `tz`.
 A sheet with Customer beside Requester needs `--column name=` once. A column of ages, such as `2d`, is still passed over.
 
-**`--tz EST` in summer.** A tester's sheet got a final "No episode" an hour off, as only a cell's `EST` had summer time. Now `--tz` is read as a cell is, and a time of writing that depends on the reading is refused, with both zones named (`TestASheetInESTHasSummerTimeOrAsks`). The same holds for `MST` and `GMT`.
+**`--tz EST` in summer.** An experiment's sheet got a final "No episode" an hour off, as only a cell's `EST` had summer time. Now `--tz` is read as a cell is, and a time of writing that depends on the reading is refused, with both zones named (`TestASheetInESTHasSummerTimeOrAsks`). The same holds for `MST` and `GMT`.
 
 ## Headings in a wrapping
 
-**How it showed.** A tester got a final "No episode" on the requester beside `Student Name (required)`, and a verdict six hours off under `Created - New York`. A first fix mended those wordings. Variants written for its tests, such as `User (if not you)` and `ET created`, were still passed over.
+**How it showed.** An experiment got a final "No episode" on the requester beside `Student Name (required)`, and a verdict six hours off under `Created - New York`. A first fix mended those wordings. Variants written for its tests, such as `User (if not you)` and `ET created`, were still passed over.
 
 **Cause.** Headings of people were matched whole or by their brackets, and a zone counted only in brackets or at a heading's end.
 

@@ -15,7 +15,7 @@ import (
 const (
 	// pageSeconds divides a stripe of the board, so that a page has one stamp. A ticket reads three or four pages.
 	pageSeconds = notice.StripeSeconds / 4
-	// openLife is how old a page may be for a provisional verdict, which the contract lets read 5 s behind.
+	// openLife is how old a page may be for a provisional verdict, which may read 5 s behind.
 	openLife = 4 * time.Second
 	// From refreshAfter on, one ticket gathers a page again while the others still read it. Or else they would all do so at once.
 	refreshAfter = 3 * time.Second

@@ -55,7 +55,7 @@ const (
 	Balanced      Promise = record.Balanced   // a busy node is relieved
 	Exports       Promise = record.Exports    // exports of a keynote side by side are whole or refused
 	Links         Promise = record.Links      // a customer's link and a reply name no other viewer, and the link ends when it says
-	Timely        Promise = record.Timely     // a gateway's death delays no other room, and every verdict is final within the contract's time
+	Timely        Promise = record.Timely     // a gateway's death delays no other room, and every verdict is final within the promised time
 	Contained     Promise = record.Contained  // a shard that is down takes away only the finals on its own rooms and relays
 )
 

@@ -237,7 +237,7 @@ type Verdict struct {
 	Strangers []string `json:"strangers,omitzero"`
 }
 
-// Incident is the fields that the contract gives one.
+// Incident is the fields that the API promises for one.
 type Incident struct {
 	ID       string `json:"id"`
 	Side     string `json:"side"`

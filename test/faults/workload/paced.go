@@ -11,7 +11,7 @@ import (
 	"example.com/freezeframe/test/faults/record"
 )
 
-// At the default allowance, a verdict is final so long after its span's end. The first and the last are the contract's.
+// At the default allowance, a verdict is final so long after its span's end. The first and the last are the promised ones.
 const (
 	healthyFinalWithin = 45 * time.Second
 	// crashedFinalWithin is for a room with a crashed client whose gateway is well. It has the same 3 s to spare as a healthy room.
