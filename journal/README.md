@@ -1,7 +1,7 @@
 # The journal
 
 The journal says why Freezeframe is built as it is. An entry gives a problem, the options with their figures, the choice and the wrong guesses.
-It describes the code of its day, and [the manual](../README.md) describes today's. An entry that was superseded names its successor under its title.
+It describes the code of its day, and [the manual](../README.md) describes today's. An entry that was superseded names its successor under its title. Where an entry cites *the contract*, it means the requirements that are now [the promises](../docs/promises.md).
 
 This page lists the design decisions by the problem that they solve. The notes on bugs have [their own index](bugs/README.md), by cause. *Partly open* marks an entry that still has [a known issue](../docs/known-issues.md). A new entry needs a line in one of the two indexes, which `go test ./test/docs` checks.
 

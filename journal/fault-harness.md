@@ -122,7 +122,7 @@ With a run of 80 s in place of 32, `once` caught it on that seed and on another.
 
 ## The check of the rewritten code
 
-The promises were listed again from the contract and the docs, by a reader who had written neither the product nor the harness. Five were tested but not listed, and now are.
+The promises were listed again from the contract and the docs, in a review that was independent of the work on the product and the harness. Five were tested but not listed, and now are.
 Six new seeds of 35 faults, 801 to 806, broke nothing at 31fe0b8. All 24 mutants were caught on a new seed.
 
 The same seeds at 6dd5284 found a bug. In seed 804 a backup was tried 464 times in two minutes, and each time met a page that failed its checksum
