@@ -97,6 +97,9 @@ A verb of stopping or losing, beside the picture or the room, is a freeze. A fur
 Of 1,859 labelled tickets that are answered with no episode, 444 showed "Not measured" before and 392 do now. The second rule added one of those.
 Of 32 lines that I wrote just before the rules, and so with them in mind, 20 were misjudged before and 4 are now. Many of the 392 are idioms ("a write-off"), black screens, or asides such as "as discussed on the phone", which no list tells from "it just spins when I click join".
 
+The first rule at first asked only that both words be in one clause. Of 60 lines that were written to break it, 13 then got an all-clear that they had not had, such as "the video quality dropped" and "I lost the link to the stream".
+It now also asks that the picture itself be what stopped or was lost, which mends 10 of them. The labelled tickets were not counted again.
+
 ## What "no episode" needs
 
 23 tickets were left. Every earlier doubt also costs a ticket that has its episode, since it makes each rival reading need a clear finding. `all_clear.go` has doubts that count only if no reading has an episode, so they cannot add a question there.

@@ -76,6 +76,8 @@ var (
 	carriers = []string{"get", "been", "have", "had", "see", "notice", "experience", "or", "nor"}
 	// vagueHalts may tell of something else than a stop: "went green", "failed to start".
 	vagueHalts = []string{"went", "failed", "disconnected"}
+	// aspects follow a word for the picture, and can drop or stop while that goes on.
+	aspects = []string{"quality", "resolution", "brightness", "volume", "recording", "download", "upload", "link", "controls", "button", "chat"}
 	// notWatched is the media whose loss may lie in a person's own devices, where the reports do not see it.
 	notWatched = []string{"mic", "microphone", "camera", "webcam", "preview", "sound", "audio", "voice", "connection"}
 )
@@ -118,12 +120,30 @@ func (m *message) tellsOfAFreeze(c extent) bool {
 			return slices.ContainsFunc(strings.Fields(t.key), func(word string) bool { return slices.Contains(words, word) })
 		})
 	}
-	ceased := m.hasKind(c, halts) && !has(vagueHalts...) || has("lost")
+	ceased := (m.hasKind(c, halts) && !has(vagueHalts...) || has("lost")) && !m.ceasesInPart(c)
 	// Somebody who dropped from a room or lost it may have been thrown out.
 	watched := (m.hasKind(c, media) || m.hasRoom(c) && !has("dropped", "lost")) && !has(notWatched...)
 	denied := m.negated(c) || m.hasKind(c, fails) || has(denials...)
 	return (ceased && watched || m.hasKind(c, freezes)) && !denied
 }
+
+// ceasesInPart reports whether a clause names the picture only to say which other thing stopped or was lost:
+// "the video quality dropped", "the picture lost focus", "I lost the link to the stream", "my phone died during the video".
+func (m *message) ceasesInPart(c extent) bool {
+	ceases := func(t token) bool { return t.is(halts) || strings.Contains(t.key, "lost") }
+	verb := c.first + slices.IndexFunc(m.tokens[c.first:c.end], ceases)
+	shown := c.first + slices.IndexFunc(m.tokens[c.first:c.end], func(t token) bool { return t.is(media) })
+	switch {
+	case shown < c.first:
+		return false
+	case shown > verb:
+		return m.hasKind(extent{verb, shown}, during) || m.firstWord(extent{verb, shown}, m.leadsAway) != ""
+	}
+	losesSomething := m.tokens[verb].key == "lost" && !m.token(verb-1).is(copula) && m.token(verb-1).key != "got"
+	return losesSomething || slices.Contains(aspects, m.token(shown+1).key)
+}
+
+func (m *message) leadsAway(i int) bool { return m.tokens[i].key == "to" || m.tokens[i].key == "for" }
 
 // saysSomething reports whether a clause has more than a person, a room, a time and courtesies.
 func (m *message) saysSomething(c extent) bool {
