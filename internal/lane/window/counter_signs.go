@@ -45,13 +45,8 @@ func (c *counter) countSigns(of watchedTrack, column *column, relays int) {
 		c.glimpses[i] = c.glimpseOf(&ch, pattern)
 	}
 	c.glimpses[oddPattern].mostStrays = -1
-	// Heavy signs that are too few for a class matter only as a loss of the probe's streams, on its ruler.
-	var heeded pageTicks
-	if ch.lost {
-		heeded = c.ruler.onPage(ch.steady.watched)
-	}
 	for heads := range slices.Chunk(column.heads, len(c.grave)) {
-		batch := c.gather(&ch, column, heads, c.countStrays(heads, heeded))
+		batch := c.gather(&ch, column, heads, c.countStrays(heads))
 		c.countGathered(batch)
 		if ch.lost {
 			c.noteLosses(batch)
@@ -78,18 +73,15 @@ func (c *counter) glimpseOf(ch *selector, present Ticks) glimpse {
 	}
 }
 
-// countStrays counts those who have only lost a packet now and then, as nearly all with a sign have, and those whose worse signs
-// are few and not on the heeded ticks. It returns the indexes of the others.
-func (c *counter) countStrays(heads []head, heeded pageTicks) (grave []uint8) {
+// countStrays counts those who have only lost a packet now and then, as nearly all with a sign have. It returns the indexes of the others.
+func (c *counter) countStrays(heads []head) (grave []uint8) {
 	n := 0
 	for i := range heads {
 		h := &heads[i]
 		at := c.seats[h.row]
 		saw := &c.glimpses[at.pattern()]
 		near := (h.touched[0]&saw.near[0] | h.touched[1]&saw.near[1]).Len()
-		gradesMatter := bit(h.touched[0]&heeded[0]|h.touched[1]&heeded[1] != 0)
-		graded := h.graded & (hasTracks | -uint32(gradesMatter))
-		stray := bit(near+int(graded)*rulerTicks <= saw.mostStrays)
+		stray := bit(near+int(h.graded)*rulerTicks <= saw.mostStrays)
 		c.moves[at.relay()][strayMove] += int32(stray&bit(near > 0)) & saw.shown
 		c.grave[uint8(n)] = uint8(i)
 		n += int(stray ^ 1)
