@@ -153,6 +153,7 @@ Their figures cannot be measured again on the very same code.
 - [overload](overload.md): An overload of reports must not feed itself.
 - [read-overload](read-overload.md): Neither must an overload of tickets.
 - [admission](admission.md): Which tickets are let in, so that a storm does not stop a small room's.
+- [tickets-at-the-peak](tickets-at-the-peak.md): Tickets were refused beside idle cores, as the budget took every place for a busy core.
 - [one-budget](one-budget.md): Tickets give way to reports, a full queue holds a stream back, and one budget shares the cores.
 - [tickets-on-a-starved-node](tickets-on-a-starved-node.md): How tickets fare on a node with a third of a core.
 - [no-wait-in-apply](no-wait-in-apply.md): A slow seal does not hold up the log.
@@ -214,6 +215,7 @@ Their figures cannot be measured again on the very same code.
 - [record-4.0.0](record-4.0.0.md): What the checks of 4.0.0 from outside found. *Partly open.*
 - [changed-tests-4.0.0](changed-tests-4.0.0.md): Which tests 4.0.0 changed, and whether their successors are as strict.
 - [splitting-the-shard](splitting-the-shard.md): Incidents, the people index, notes and erasure left the shard's package. It also counts the source, and says why the tests were slow.
+- [size-of-5.0.0](size-of-5.0.0.md): Where the source grew by 15%, how little of it was dead, and how the router was split. *Partly open.*
 - [quick-ci](quick-ci.md): CI runs its steps side by side, and deals serial tests over processes.
 
 ## Measurements
