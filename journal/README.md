@@ -114,6 +114,7 @@ Their figures cannot be measured again on the very same code.
 - [kept-totals](kept-totals.md): What the totals of all relays and the searches for cohorts cost at the peak: pools, digests, and work that fed an overload. *Partly open.*
 - [ticket-cpu](ticket-cpu.md): Where a ticket's CPU goes.
 - [judging-cpu](judging-cpu.md): The rules and the decoding of a ticket, made cheaper by small steps. No large one keeps the findings.
+- [storm-cpu-and-memory](storm-cpu-and-memory.md): What a storm's ticket still costs, why its memory rose, and the wait while a node fails.
 - [ticket-path](ticket-path.md): A first round finds the lanes that the later ones need, and what a ticket costs on its way there.
 - [waits-on-a-million](waits-on-a-million.md): A ticket on a million waited in queues and behind timelines, and what ended each wait. *Partly open.*
 - [ticket-tail](ticket-tail.md): What made the slowest tickets slow at the peak.

@@ -3,7 +3,7 @@
 ## The problem
 
 [The last runs of the real storm](where-the-time-goes.md#after-the-work-on-rasters-and-judging) took 38 to 44 ms of CPU a ticket, against a target of 12. They showed no gain over `90c289c1`, and the nodes took 2.6 GiB more.
-The wait while a node fails had never been measured. **This entry traces the memory and shortens that wait. It does not bring the CPU near its target.**
+The wait while a node fails had never been measured. **This entry traces the memory and the CPU, and shortens that wait. It does not bring the CPU near its target.**
 
 Two storms of seed 602 on 60,000 were logged round by round, with heap profiles. Their machine waited for its host for over 2,000 core-seconds each time, so only their counts and shares are used here.
 
@@ -18,7 +18,24 @@ Each of the three nodes held 1.3 GB live at 160 s. On each, 0.66 to 0.70 GB were
 | kept counts | 125 to 160 |
 | logs of edits | 65 to 80 |
 
-MEMORY
+**At `90c289c1` only two nodes answered probes, and now all three do**, so a third cache fills. The two builds then ran side by side with seed 602, once, each on 16 cores of a quiet machine, under the same load program.
+
+| | `90c289c1` | `2a231131`, nearly |
+| --- | --- | --- |
+| live heap of each node at 160 s, MB | 1,065, 1,025, 183 | 1,171, 1,107, 1,252 |
+| of that, in `lane/window` | 756, 712, 7 | 748, 682, 786 |
+| the nodes' memory, GiB | 5.5 | 8.1 |
+| cores computing on each node | 1.45, 1.05, 0.58 | 0.90, 0.79, 0.96 |
+| the nodes' CPU-seconds | 788 | 691 |
+| of those, filling rasters and their columns | 65 | 17 |
+| in surveys | 14.8 | 4.6 |
+| in coverage, which each node now keeps up for its own copies | 14 | 23 |
+| CPU a ticket, over the 1.21 cores of another seed with no tickets | 49 ms | 43 ms |
+| the p99 over all, and where the person's reports were acknowledged | 204 and 114 ms | 172 and 88 ms |
+| right at once | 99.81% | 99.81% |
+
+So there was a gain of an eighth, which the different seeds had hidden. The memory is its price, and is left as it is: no one node holds much more than before.
+The later build had the other work of those days and the logging too.
 
 A shorter life for rasters would not help. In a replay of one lane, their peak was 181 MB with a life of 60 s, and 168 MB with one of 10 s, which made 97 rasters in place of 53. A fault's pages stay in use, and they are the large ones.
 A node with less than 24 GB has a smaller cache, and drops rasters sooner.
@@ -48,19 +65,19 @@ Nor do the new ones differ only in details. 1,860 distinct probes had 1,458 dist
 
 So no one change gives a factor. Counts from bit sets would save a tenth at best. A factor needs fewer probes or fewer reports read, and either changes verdicts.
 
-The slow tickets of seed 602 come between 126 and 152 s, when the host's fault and a relay's follow each other, and tickets come at up to 140 a second. They were of every rule and span, and slow in every round, a census as much as a probe.
-They queued for the nodes' places, and then behind `Apply` at the lane's lock. Only 54 waited over 10 ms for gathered reports. On a quiet host that was not traced.
+On the quiet machine, 381 first answers of seed 602 took over 100 ms, and four in five of those came between 128 and 142 s, at the height of the tickets. They were of every rule and span, and slow in every round, a census as much as a probe.
+In the worst 2 s a seal, new rasters, the following of reports and `Apply` all came together, and questions queued for the nodes' places and at the lanes' locks. Only 80 hearings waited over 10 ms for gathered reports.
 
 ## The changes
 
 | change | measured by | before | after |
 | --- | --- | --- | --- |
-| A survey counts a relay's bouts by their length. It had listed and sorted them for each of up to 36 stretches | `Bouts.in` in the two full storms, as a share of the nodes' CPU | 1.4% | not among the 200 dearest functions |
+| A survey counts a relay's bouts by their length. It had listed and sorted them for each of up to 36 stretches | the surveys' share of the nodes' CPU, in the pair above | 1.9% | 0.7% |
 | A count of a block's reports reads a second's ends only as far as the span cuts it | a block of 30 s on 16,000 viewers, in µs, three runs | 12.5 to 15.3 | 4.3 to 4.8 |
 | A client begins no call with a node that has just been silent | the pause below: first calls that took 300 ms or more | 84 of 254 | 5 of 248 |
 | | their p99, in ms | 696 | 330 |
 
-The first two are about 2% of the nodes' CPU together.
+The first two save under 2% of the nodes' CPU together.
 
 ## While a node fails
 
@@ -75,7 +92,18 @@ freezeframe bench --storm --keynote 20000 --participants 20000 --tickets 2000 --
 These are single runs, with everything on six busy cores. The one before the change met a busier machine, so only its count of slow calls is a clean comparison. With `--fault kill` the p99 was 163 ms.
 A second, shorter rise comes when the leads go back to the node, as the probes follow them.
 
-FAULTS
+At full size, two storms ran side by side on a quiet machine, with the manual's command and a node away for 10 s.
+
+| | `--fault pause`, seed 611 | `--fault kill`, seed 612 |
+| --- | --- | --- |
+| the p99 while the node was away, with a target of 500 ms | 320 ms, of 605 | 82 ms, of 952 |
+| the p99 of the 20 s that hold the node's return too | 950 ms | 93 ms |
+| the p99 over all, and where the person's reports were acknowledged | 1,131 and 696 ms | 889 and 533 ms |
+| calls refused | 34 | 4 |
+| right at once | 99.81% | 99.85% |
+
+**Both miss the other targets.** Their worst 20 s came half a minute or more after the node was back, with a p99 of 1.6 s. These seeds have a fifth more tickets than 602, and were not run without a fault, so the two causes are not told apart.
+In the paused run's worst seconds, half of a question's time in a lane was spent waiting for `Apply`, which itself waits for the readers. Making counts outside the lane's lock is the next step that I see. An answer would then have to show that no late report came meanwhile.
 
 ## What did not pay
 

@@ -176,7 +176,7 @@ Seeds 602 and 603 were new. Seed 601 had been used, with other flags, in [the wo
 
 With no tickets, seed 601 took 1.21 cores at `126c84eb`, and its nodes 2.5 GiB. Those cores are taken off for all three seeds' CPU a ticket.
 
-**These runs show no gain over `90c289c1`**, though the seeds and the host differ. The nodes are loaded more evenly, but a ticket takes more CPU, and the nodes about 2.6 GiB more memory. Neither was traced.
+**These runs show no gain over `90c289c1`**, though the seeds and the host differ. The nodes are loaded more evenly, but a ticket takes more CPU, and the nodes about 2.6 GiB more memory. [A later entry](storm-cpu-and-memory.md) traces both.
 Seed 602 missed both p99s on a quiet host. Seed 603 had the contended host and also half as many calls again, and one run cannot tell the two causes apart.
 
 The shares below include what each function calls. They overlap, so they do not add up.
