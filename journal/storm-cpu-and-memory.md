@@ -13,7 +13,7 @@ Each of the three nodes held 1.3 GB live at 160 s. On each, 0.66 to 0.70 GB were
 
 | MB on a node | |
 | --- | --- |
-| the rasters' columns | 320 to 345 |
+| the rasters' columns | 335 to 345 |
 | their rows | 110 to 160 |
 | kept counts | 125 to 160 |
 | logs of edits | 65 to 80 |
