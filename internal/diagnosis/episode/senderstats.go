@@ -430,9 +430,22 @@ func (c packetCount) plus(o packetCount) packetCount {
 
 // sparedBy reports whether the track lost next to nothing where the other's share of loss would have cost it many packets.
 func (c packetCount) sparedBy(other packetCount) bool {
-	const leastDue, strayShare = 20, 20
+	const leastDue = 20
+	return stat.Percent(other.lost, other.sent) >= mostExplainPercent && c.keptWhereDue(other, leastDue)
+}
+
+// keptWhereDue reports whether the track lost next to nothing, though it was due to lose at least so many packets at the other's rate.
+func (c packetCount) keptWhereDue(other packetCount, leastDue int64) bool {
+	const strayShare = 20
 	due := c.sent * min(other.lost, other.sent) / max(1, other.sent)
-	return stat.Percent(other.lost, other.sent) >= mostExplainPercent && due >= leastDue && strayShare*c.lost <= due
+	return due >= leastDue && strayShare*c.lost <= due
+}
+
+// SpeechEscaped reports whether the speech lost fewer packets beside the picture than chance allows, however few the picture lost.
+// Some relays count only what they could not repair, which leaves a few percent of a picture's heavy loss, and all of the speech's.
+func (t *SenderStats) SpeechEscaped() bool {
+	const leastDue = 3 // all of so many are spared once in twenty times
+	return t.byKind[report.Audio].keptWhereDue(t.byKind[report.Video], leastDue)
 }
 
 // LostOnly reports whether the sender lost much of its speech and none of its camera's picture, or the other way round.

@@ -99,15 +99,27 @@ func (f *facts) wholeAndTroubled() (whole, troubled int) {
 
 // senderLostOnlyBursts: it lost much of its picture and none of its speech, and had no queue.
 // A shallow buffer does that, which may be the relay's or one on the uplink.
-func senderLostOnlyBursts(f *facts) bool { return lostOnlyBursts(&f.sender) && senderLostPackets(f) }
+func senderLostOnlyBursts(f *facts) bool {
+	return senderLostPackets(f) && lostOnlyBursts(&f.sender) || burstsLeftATrace(f)
+}
+
+// burstsLeftATrace: the same by a faint count. A count of lost speech can come late, so the viewers must have got the speech too.
+func burstsLeftATrace(f *facts) bool {
+	return !f.Speech && f.sender.SpeechEscaped() && !f.sender.Delayed()
+}
 
 func lostOnlyBursts(s *episode.SenderStats) bool { return s.LostOnly(report.Video) && !s.Delayed() }
+
+// blamesBeyondLostBursts: a part past the sender's relay is accused, though nobody got the picture whole and it had lost packets on its way in.
+func blamesBeyondLostBursts(f *facts) bool {
+	return burstsLeftATrace(f) && nobodyGotItWhole(f) && !blamesSendersRelay(f) && !viewersOwnWayFailed(f)
+}
 
 // neighbourLostOnlyBursts: so did another sender on the relay, in the same time.
 func neighbourLostOnlyBursts(f *facts) bool {
 	return slices.ContainsFunc(f.neighbours(), func(from string) bool {
 		said := f.statsOf(from)
-		return lostOnlyBursts(&said)
+		return lostOnlyBursts(&said) || burstsLeftATrace(f) && said.SpeechEscaped() && !said.Delayed()
 	})
 }
 
@@ -118,8 +130,12 @@ func bothEndsLostOnlyPicture(f *facts) bool {
 }
 
 // sendersRelaysRoomsSuffered: some of its other rooms were hit meanwhile, whenever that began or ended.
+// The room's own witnesses settle nothing here, as such a relay serves them every other stream well.
 func sendersRelaysRoomsSuffered(f *facts) bool {
-	rooms := f.otherRoomsOn(f.sender.Relay)
+	if !sendersRelayNamed(f) {
+		return false
+	}
+	rooms := f.roomsOn(f.sender.Relay)
 	if rooms == nil {
 		return false
 	}

@@ -235,6 +235,8 @@ func (q *evaluation) concerns(f *finding) bool {
 			return false
 		}
 		weighty := f.rule == ruleContested || f.rule == ruleBetweenRelays || f.rule == ruleOnlyViewerHit || f.rule == ruleTwoViewersHit || f.rule == ruleUnaligned && noPeerSpared(t)
+		// The sender's own relay had far more bouts than the others, and only whether this was one of them is in doubt.
+		weighty = weighty || f.rule == ruleChronicForSome && ownRelaysViewersAreTheAudience(t)
 		// A doubt that waits only for reports to come must not pass for health.
 		weighty = weighty || f.rule == ruleSparedGathering
 		return f.suspected(verdict.Sender) || weighty && slices.Contains(f.suspects, sendersRelay(t))

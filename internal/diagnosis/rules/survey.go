@@ -80,13 +80,19 @@ func (f *finding) restsOnOwnLine() bool {
 		return false
 	}
 	if f.Side != verdict.Inconclusive {
-		return f.Cause == verdict.Downlink && t.Viewer != nil
+		return f.Cause == verdict.Downlink && (t.Viewer != nil || ownRelaysViewersAreTheAudience(t))
 	}
 	// Where the viewer is the only witness, a sender is suspected too, though their own account is clean.
 	elsewhere := func(b verdict.Blame) bool {
 		return b != viewersRelay(t) && b != viewersDownlink(t) && (b != sendersUplink(t) || !senderClean(t))
 	}
 	return slices.Contains(f.suspects, viewersRelay(t)) && !slices.ContainsFunc(f.suspects, elsewhere)
+}
+
+// ownRelaysViewersAreTheAudience: a sender asks, and those who lost them on their own relay are half of their audience or more.
+// One viewer's bout is that much in a small call, and is the sender's episode too if that relay caused it.
+func ownRelaysViewersAreTheAudience(f *facts) bool {
+	return ownTicket(f) && senderAtSameRelay(f) && atMostHalfGotItWhole(f)
 }
 
 // mayBeOneOfManyBouts: the episode is short, and many on the viewer's relay had short trouble at about that time, in this room or in others.
@@ -187,14 +193,15 @@ func (q *evaluation) heedChronic(findings []chronicFinding) error {
 
 func (f *chronicFinding) judge(hitInTurn truth) result {
 	found := result{branch: branchChronic, stretch: f.Seconds.Span()}
+	likeTheRest := f.facts.fitsBouts(f.Chronic, 1) && !f.faredFarWorse()
 	switch {
 	case f.Control == relayvote.Uncontrolled:
 		found.rule = ruleChronicUncontrolled
 	case f.Control != relayvote.Confined:
 		found.rule = ruleChronicElsewhere
-	case hitInTurn == unknown:
+	case hitInTurn == unknown, f.facts.Viewer == nil && !likeTheRest:
 		found.rule = ruleChronicForSome
-	case !f.facts.fitsBouts(f.Chronic, 1), f.faredFarWorse():
+	case !likeTheRest:
 		found.rule = ruleWorseThanBouts
 	default:
 		found.Blame, found.rule = viewersRelay(f.facts), ruleChronic

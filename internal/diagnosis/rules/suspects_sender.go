@@ -41,6 +41,7 @@ var uplinkSuspect = suspect{part: sendersUplink, cleared: allOf(otherRoomsSuffer
 		allOf(senderLostHeavily, anyOf(brief, senderLostNoLess))), not(everybodyHit), alone)},
 	{"sender-cut-off", ruleUplinkOrRelay, localRelay, seen(anyOf(allOf(restsOnSendersCount, senderCutOff), allOf(restsOnOneLink, outage, senderUnanswered)))},
 	{"audience-lost-a-troubled-sender", ruleSenderTroubled, audienceLinks, seen(atMostHalfGotItWhole, not(personHasOwnEpisode), anyOf(senderLostPackets, senderQueuedAlone, senderResent))},
+	{"bursts-lost-before-the-fan-out", ruleSenderTroubled, localRelay | downlink | audienceLinks, seen(blamesBeyondLostBursts)},
 	{"track-stopped-on-unnamed-relays", ruleRelayUnnamed, audienceLinks, hidden(noRelayNamed, unnamedRelayFits)},
 	{"only-the-sender-moved", ruleOneMoved, localRelay, seen(blamesAbandonedRelay, not(severalMoved), anyOf(restsOnOneMove, unfinished, othersAwaited, audienceAwaited, peersAnswered))},
 
@@ -93,6 +94,7 @@ var sendersRelaySuspect = suspect{part: sendersRelay, marks: []mark{
 	{"its-viewers-lost-touch", ruleSenderApart, uplink, seen(outage, not(sendersRelayServedOthers), not(otherRoomsClearSendersRelay), peersLostTouch)},
 	{"dropped-only-bursts", ruleBursts, uplink, seen(senderLostOnlyBursts, anyOf(neighbourLostOnlyBursts, sendersRelaysRoomsSuffered))},
 	{"picture-lost-on-the-way-in", ruleSenderTroubled, downlink, seen(bothEndsLostOnlyPicture)},
+	{"bursts-lost-on-the-way-in", ruleSenderTroubled, localRelay | downlink | audienceLinks, seen(blamesBeyondLostBursts, sendersRelayNamed)},
 	{"answered-and-ignored", ruleIgnored, uplink, seen(senderMayHaveBeenIgnored)},
 	{"answered-and-booked", ruleMayHaveBookedIt, uplink, seen(relayMayHaveBookedWhatItIgnored)},
 	{"only-viewer-and-sender-starved", ruleOnlyViewerHit, audienceLinks, seen(ownTicket, not(personHasOwnEpisode), nobodyGotItWhole, senderMayHaveBeenIgnored,
