@@ -117,6 +117,22 @@ Where many have bad lines, bouts in three rooms often begin and end together. No
 On 30 new untagged seeds from 14,200,000, wrong verdicts went from 5 to 1 of 3,501 in `lines-chronic`, and from 8 to 6 of 3,101 in `provider-chronic-fills-relay`. False incidents in the first went from 2 to 0.
 One right verdict was lost and one won. No count changed in `relay-chronic` or `shared-drops-bursts`.
 
+## A sender's own ticket
+
+Grading on new seeds gave 9 wrong verdicts of 1,771 in `relay-chronic`, and 8 of them were a false "no episode". Each was a ticket of a sender in a call of two or three, whose own picture was fine while one viewer had a bout.
+The truth is right to count that: the sender's own relay cost half of their audience or more. The rules put one viewer's loss on that viewer's line, and only a viewer's ticket then asked for a survey. So the viewer was told of the relay, and the sender of nothing.
+
+A sender's ticket now asks for the same survey if at most half of the audience got the stream whole, and those who were hit are on the sender's relay.
+
+| a survey that ends in doubt | outcome |
+| --- | --- |
+| is no episode | 1 of the 8 stayed, where two viewers' bouts in a row were too long for one |
+| is always `inconclusive` | that was mended, and 3 of 1,132 tickets in `provider-chronic-fills-relay` lost a right "no episode" |
+| **is `inconclusive` only if the other relays were far better** | Chosen. It mends that one too |
+
+On 30 new untagged seeds from 14,300,000, wrong verdicts fell from 16 to 5 of 1,911, and right ones rose from 97.5% to 98.1%.
+Of the five, one is a sender's "no episode" after a survey in doubt. Four blame a relay for a viewer's own fault, two of them as one of its bouts.
+
 ## Wrong guesses
 
 - I took a fault in most rooms for a fault of most people. Counts name nobody, and one bad line in each room gives the same counts. My own look-alikes all spared some rooms, so they did not show that.
@@ -130,4 +146,4 @@ One right verdict was lost and one won. No count changed in `relay-chronic` or `
 - Bouts that meet still get a relay blamed if the other relays have under a quarter of its bad lines, or if no control is read.
 - A viewer's own short fault on a chronic relay is taken for one of its bouts.
 - The first minute of such a fault is still put on the viewers, if the ticket's span ends there.
-- A host who only sends is told of no episode, as no single bout hits their audience.
+- A host who only sends to more than two is mostly told of no episode, as no single bout hits half of their audience.

@@ -36,3 +36,22 @@ But checks are seconds apart, so a round trip that changes in nearly every repor
 
 **What is left.** A relay that ignores a sender too briefly to answer two checks, and books the gap afterwards, is taken for the uplink.
 If the only viewers are on another relay and the sender does not cut back, the link between the two is blamed, under the viewers' relay.
+
+## Faint counts of bursts
+
+On 30 untagged seeds from 14,000,000, `shared-drops-bursts` still had 85 wrong verdicts of 1,974, and 60 false incidents. The truth and the grader were right. The rules had three gaps.
+
+| gap | the fix |
+| --- | --- |
+| The picture had to count 6% as lost. A relay that counts only what it could not repair leaves 1 to 5% of a loss of 18 to 35% | `SpeechEscaped` asks only whether the speech was spared beyond chance. The viewers must have got the speech too, since its count can come late |
+| A room whose witnesses got other senders well settled the relay, so its other rooms were never read | They are read whenever a sender lost only bursts. Such a relay does serve the other streams well |
+| So faint a count did not accuse the uplink, and one viewer's link was blamed. The sender was then told of no episode | If nobody got the picture whole, the uplink and the sender's relay rival every part further on |
+
+With speech that was due five lost packets, the three together left 9 wrong verdicts and 14 false incidents on those seeds. I did not grade them one by one. Short episodes of a speaker who pauses were among the rest, so the bar is three packets.
+On 30 new seeds from 14,300,000, wrong verdicts fell from 68 to 15 of 1,783, and false incidents from 59 to 9. The mended verdicts are `inconclusive` and name the relay, since an uplink's shallow buffer leaves the same counts.
+With the change for [a chronic relay's senders](../chronic-relay.md#a-senders-own-ticket), I graded all kinds on six seeds without tags and six with, from 14,200,000 and 14,200,100. Of 56,017 tickets, no other kind's count of right or wrong verdicts, or of false or missed incidents, changed.
+
+**Test.** `TestARelayThatDropsBurstsIsAlwaysASuspect`.
+
+**What is left.** In 8 of those 15, the relay's four other rooms all voted fine, though in one fleet two of its rooms were losing a camera. A report votes against its relay only if half of its tracks were hit, and votes are stored, so a finer sign needs a new format.
+In four the sender lost speech as well. Two blame the viewers' relay for seconds in which the sender counted nothing, and one blames a decoder.
