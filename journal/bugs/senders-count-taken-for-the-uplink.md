@@ -47,7 +47,7 @@ On 30 untagged seeds from 14,000,000, `shared-drops-bursts` still had 85 wrong v
 | A room whose witnesses got other senders well settled the relay, so its other rooms were never read | They are read whenever a sender lost only bursts. Such a relay does serve the other streams well |
 | So faint a count did not accuse the uplink, and one viewer's link was blamed. The sender was then told of no episode | If nobody got the picture whole, the uplink and the sender's relay rival every part further on |
 
-With speech that was due five lost packets, the three together left 9 wrong verdicts and 14 false incidents on those seeds. I did not grade them one by one. Short episodes of a speaker who pauses were among the rest, so the bar is three packets.
+With speech that was due five lost packets, and the third fix only for a sender's ticket, they left 9 wrong verdicts and 14 false incidents on those seeds. I did not grade them one by one. Short episodes of a speaker who pauses were among the rest, so the bar is three packets.
 On 30 new seeds from 14,300,000, wrong verdicts fell from 68 to 15 of 1,783, and false incidents from 59 to 9. The mended verdicts are `inconclusive` and name the relay, since an uplink's shallow buffer leaves the same counts.
 With the change for [a chronic relay's senders](../chronic-relay.md#a-senders-own-ticket), I graded all kinds on six seeds without tags and six with, from 14,200,000 and 14,200,100. Of 56,017 tickets, no other kind's count of right or wrong verdicts, or of false or missed incidents, changed.
 
