@@ -20,6 +20,7 @@ type trace struct{ what, key, path, text string }
 func (w *Workload) meet(id, meeting string, guest int, rng *rand.Rand) (traces []trace) {
 	r := w.pastRoom("", shortLivedSize, replayLength, rng)
 	r.id, r.meeting, r.guest = id, meeting, guest
+	r.queued = true // Only a sender's incident names the room.
 	deliverAll(w.ctx, backlogs(w.open(w.ctx, r, rng)))
 	var kept struct{ ID, Token string }
 	room, q, turn := "/v1/rooms/"+id, "?"+spanQuery(r.question(guest, 0)).Encode(), 0

@@ -38,6 +38,8 @@ type room struct {
 	crowd bool
 	// healthy says that nothing is lost in it, and slideShow that its host's camera at times gives only a few frames a second.
 	healthy, slideShow bool
+	// queued says that its host's round trip rises when the uplink fails. Without that or a second sender, the relay may as well be at fault.
+	queued bool
 	// gallery says that everyone sends, and churn that people come and go.
 	gallery, churn bool
 	// meeting sets its sessions' ids apart from those of a later room of the same id.
@@ -222,6 +224,9 @@ func (r *room) measureLecture(seat int, second int64, rng *rand.Rand) report.Rep
 		}
 		if hostAtFault {
 			m.Sent[0].Lost, m.Sent[0].Limited, m.Sent[1].Lost = n(160), report.LimitBandwidth, n(40)
+		}
+		if hostAtFault && r.queued {
+			m.RTT = n(600)
 		}
 		if slides {
 			m.Sent[0].Packets, m.Sent[0].Frames, m.Sent[0].Kbps = n(20), n(slideShowFrames), n(175)
