@@ -41,6 +41,7 @@ A whole way out clears a room's only relay. Beside other relays it does so only 
 
 A relay that loses packets only on their way in, from a sender who cuts back at once, is again taken for the uplink. With every sender of six groups made hasty and 24 rooms of each kind, 100 undecidable tickets got the true culprit and 4 the wrong one.
 The four left in `hasty-lossy-relay` are one room whose host is alone on the relay, which is then the twin of a line that fails both ways.
+On 80 seeds from 14,300,100 that kind had 3 wrong tickets of 429, and 2 false incidents on the uplink. Seeds 91,000 and 91,001 have one each that begins after the relay has recovered. In the first, the host's video is still off then. That is not fixed.
 A sender who cuts back slowly, in a room on several relays with no count of responses, still gets `uplink-or-relay`.
 A lossy relay that also reports its worst listener's loss to the sender makes the two counts equal, and can be taken for the uplink.
 
