@@ -214,6 +214,7 @@ Their figures cannot be measured again on the very same code.
 - [fault-harness](fault-harness.md): A harness checks the promises from outside, under faults.
 - [wide-simulation](wide-simulation.md): The consensus is simulated with snapshots, damage and full disks.
 - [record-4.0.0](record-4.0.0.md): What the checks of 4.0.0 from outside found. *Partly open.*
+- [record-5.0.0](record-5.0.0.md): What the fault runs of 5.0.0 showed of each promise, and what they left unchecked. *Partly open.*
 - [changed-tests-4.0.0](changed-tests-4.0.0.md): Which tests 4.0.0 changed, and whether their successors are as strict.
 - [splitting-the-shard](splitting-the-shard.md): Incidents, the people index, notes and erasure left the shard's package. It also counts the source, and says why the tests were slow.
 - [size-of-5.0.0](size-of-5.0.0.md): Where the source grew by 15%, how little of it was dead, and how the router was split. *Partly open.*
