@@ -132,3 +132,8 @@ In the first run, the check of the keynote's coverage gave up before the room wa
 - **The reports cost 5.3 µs each on the nodes,** and [that profile is flat](cost-of-a-report.md). Fewer copies that apply, or seals half as often, are untried.
 - **The load's own machines are sometimes starved,** so prompt acks cannot be read from these runs. The ticks' lateness should be kept by part.
 - **No run of this code has lost a machine or a zone, or had regions.**
+
+## Does the round's code keep everything when a real machine or a region is lost?
+
+The fault harness has processes on one kernel, with one clock and proxies for a network. No run of this code has lost a real machine's power, or crossed a link with delay and loss.
+The smallest cluster that answers it has one server and one generator in each of three regions, and a fourth generator. It first runs as one site, with the storm among 1.5 million and a power cut, and then with 250 ms and 1% loss between the regions, at the load that the network carries.
