@@ -137,3 +137,8 @@ In the first run, the check of the keynote's coverage gave up before the room wa
 
 The fault harness has processes on one kernel, with one clock and proxies for a network. No run of this code has lost a real machine's power, or crossed a link with delay and loss.
 The smallest cluster that answers it has one server and one generator in each of three regions, and a fourth generator. It first runs as one site, with the storm among 1.5 million and a power cut, and then with 250 ms and 1% loss between the regions, at the load that the network carries.
+
+## Do 24 machines serve the storm now that tickets have their cores, and what do a power cut and a lost zone cost?
+
+The three machines showed that tickets had waited for places while cores were idle, which the 24 had shown too. No run of this code has lost a machine or a zone at that size, where the census must do without some copies.
+The cluster is the target's 24 machines and 18 for the load and the edges. One run has 30 s with no fault, then loses a machine's power, and then its zone's.
