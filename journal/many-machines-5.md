@@ -142,3 +142,8 @@ The smallest cluster that answers it has one server and one generator in each of
 
 The three machines showed that tickets had waited for places while cores were idle, which the 24 had shown too. No run of this code has lost a machine or a zone at that size, where the census must do without some copies.
 The cluster is the target's 24 machines and 18 for the load and the edges. One run has 30 s with no fault, then loses a machine's power, and then its zone's.
+
+## Should a ticket give up its turn while the census is late?
+
+When the power cut met two very slow machines, nearly all tickets waited for the census, and the room lost its turns. A change that frees those turns cannot be judged on one machine, which the million fills.
+The cluster is the same. Each of two runs, one with the change, has 30 s with no fault, and then 30 s each of a slow machine, a power cut besides, and a lost zone.
