@@ -21,9 +21,9 @@ func TestOnlyTroubleThatSwingsAnywayIsTakenForUnrest(t *testing.T) {
 	}{
 		"as many fail then as at other times":               {inTurns(4, 2, 5, 4, 3, 4, 5, 5), true},
 		"rooms fail in clumps, and the last is the largest": {append(inTurns(1, 5, 0, 1, 5, 0, 1, 9), fleet{relays: 20, rooms: 1}), true},
-		"a provider triples them":                           {inTurns(4, 2, 5, 4, 3, 4, 5, 15), false},
+		"a provider nearly triples the most of them":        {inTurns(4, 2, 5, 4, 3, 4, 5, 13), false},
 		"a provider doubles them among ten times as many":   {inTurns(40, 20, 50, 40, 30, 40, 50, 90), false},
-		"a provider comes after another fault":              {inTurns(1, 0, 20, 1, 1, 0, 1, 6), false},
+		"a provider comes after another fault":              {inTurns(1, 0, 20, 1, 1, 0, 1, 5), false},
 		"a provider adds to trouble that stands":            {[]fleet{{10, 1, 1, 10, 0, 60}, {4, 1, 1, 10, 30, 34}}, false},
 		"a provider reaches the others sooner":              {[]fleet{{10, 1, 1, 10, 25, 34}, {relays: 10, rooms: 1}}, false},
 		"there are too few relays to show what swings":      {inTurns(1, 0, 1, 1, 0, 1, 1, 1), false},
