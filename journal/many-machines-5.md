@@ -126,24 +126,86 @@ The slow node was called slow, and the other two then ran at 4.5 of their 5 core
 I lost the second run's own figures. I had turned the check of digests on, and each of the four parts then waited for an export of the keynote's 49 million reports, which the nodes had not finished after ten minutes. The benchmark prints nothing until its checks have ended.
 In the first run, the check of the keynote's coverage gave up before the room was final.
 
-## What to try next
-
-- **Tickets are sure of one core in five.** The lanes' answers got about 0.9 cores on each of the two good nodes, which is their sure share, while seals took 0.8. The storm needs about 2.5 in all. Seals could wait for a storm's peak to pass.
-- **The reports cost 5.3 µs each on the nodes,** and [that profile is flat](cost-of-a-report.md). Fewer copies that apply, or seals half as often, are untried.
-- **The load's own machines are sometimes starved,** so prompt acks cannot be read from these runs. The ticks' lateness should be kept by part.
-- **No run of this code has lost a machine or a zone, or had regions.**
-
 ## Does the round's code keep everything when a real machine or a region is lost?
 
 The fault harness has processes on one kernel, with one clock and proxies for a network. No run of this code has lost a real machine's power, or crossed a link with delay and loss.
 The smallest cluster that answers it has one server and one generator in each of three regions, and a fourth generator. It first runs as one site, with the storm among 1.5 million and a power cut, and then with 250 ms and 1% loss between the regions, at the load that the network carries.
+
+### It does
+
+The code was `7c3fe89b`, and each run was made once. The generators stood in two of the regions, since the third was to be lost. The power cut came first with the standard mix's tickets, as the storm still failed with no fault.
+
+```sh
+freezeframe bench --participants 1500000 --pack 100 --seed 6401 --ramp 40s --duration 110s --slice 10s --part i/4 ...
+freezeframe bench --participants 200000 --pack 100 --seed 6402 --ramp 40s --duration 120s --slice 10s --part i/4 ...
+```
+
+| | one site, a power cut at 45 s | regions 80, 170 and 250 ms apart with 1% loss, the far one cut off at 53 s |
+| --- | --- | --- |
+| tickets refused, and wrong | none of 9,167 | none of 10,000 |
+| their median and p99 | 52 and 461 ms | 176 and 676 ms |
+| the p99 in each 10 s before the fault | 340 to 549 ms | 451 to 692 ms |
+| the same from the fault on | 245 to 660 ms | 436 ms to 1.5 s |
+| reports acknowledged | all 252 million | all 37 million |
+| finals that equalled `diagnose`, in small rooms | all 611 | all 186 |
+
+Two slices of the second run were over 1 s: that of the cut, with 1.2 s, and the last, when two hosts kept a third of their machines' time. I did not look for the most load that these links carry.
+The first run's p99 with no fault is three times that of 4.0.0 on such machines. Its nodes were held to 5 cores, where those had 8, and tickets still had too few places, as the next run showed.
+
+### Tickets waited for places, beside idle cores
+
+[The budget had counted every waiting applier as a busy core](tickets-at-the-peak.md). With that mended, at `1a2110f4`, the storm among 1.5 million ran again with seed 6403.
+Right at once rose from 62 to 88%, and 4.4% of the calls were refused. One ticket of 16,424 was wrong. All 565 finals that were compared equalled `diagnose`, 135 of them on the keynote, whose 48,836,838 reports were covered exactly. Another 55 checks ran out of time.
+
+One host kept a third of its machine's time for 25 s of the ramp. Its node was called slow and stayed without leads for five minutes, with two idle cores, while the other two were full. So [a slow node now returns after 20 s](slow-machines.md).
 
 ## Do 24 machines serve the storm now that tickets have their cores, and what do a power cut and a lost zone cost?
 
 The three machines showed that tickets had waited for places while cores were idle, which the 24 had shown too. No run of this code has lost a machine or a zone at that size, where the census must do without some copies.
 The cluster is the target's 24 machines and 18 for the load and the edges. One run has 30 s with no fault, then loses a machine's power, and then its zone's.
 
+### They do, until a fault meets a slow machine
+
+Each run was made once, with the command of the runs above.
+
+| | `4912ee0a`, seed 6411 | `eb93b794`, seed 6412 |
+| --- | --- | --- |
+| with no fault: tickets refused | none in 60 s | none in 30 s |
+| their p99 in each 10 s | 471 to 832 ms | 490 to 516 ms |
+| after a power cut: tickets refused | 47% in 30 s | none in 40 s |
+| the p99 of the answers in each 10 s | 1.8 to 2.3 s | 360 to 995 ms |
+| after the loss of its zone: tickets refused | 74% in 30 s | not tried |
+| wrong | none of 139,496 | none of 116,667 |
+| reports acknowledged by the end | all 1,868 million | all 1,371 million |
+
+In the first run the cut met two machines whose hosts kept 40 and 60% of their time. I had the worse one replaced before the second, which also had three slow machines, but milder ones.
+The earlier runs' 26 to 29 wrong verdicts did not come again. They were [a fault of the control among thousands of relays](bugs/acquitted-by-other-trouble.md#why-the-totals-acquitted-among-ten-million), whose fix came after these two runs. So their absence here is probably luck of the seeds.
+
 ## Should a ticket give up its turn while the census is late?
 
 When the power cut met two very slow machines, nearly all tickets waited for the census, and the room lost its turns. A change that frees those turns cannot be judged on one machine, which the million fills.
 The cluster is the same. Each of two runs, one with the change, has 30 s with no fault, and then 30 s each of a slow machine, a power cut besides, and a lost zone.
+
+### It should not
+
+The change is `4fcf6144`. Both runs had `1c555b7d`, seed 6413 and the same machines. Twelve busy loops on its six cores made one node slow, and two more were slow through their hosts.
+
+| tickets refused | without the change | with it |
+| --- | --- | --- |
+| no fault | none | none |
+| a slow machine | 2.4% | none |
+| and a power cut | 41% | 49% |
+| and a lost zone | 73% | 83% |
+| times that reports were refused | 4.0 million | 11.0 million |
+| prompt acks' p99 | 29 s | 51 s |
+
+The freed turns let in more tickets, which then ran out of time and took cores from the reports. The one gain, beside a slow machine alone, is within what hosts vary by. So the change was left out. Neither run had a wrong answer, and both had every report acknowledged.
+
+A last run, at `b569eb83` with seed 6414, lost a zone with no other planted fault. It refused none in the 40 s before, with a p99 of 330 to 963 ms, and 49% in the 40 s after. None of its 100,514 answers was wrong.
+All 1,469 million reports were acknowledged, and the keynote covered exactly its 147,376,778. All 3,413 finals that were compared in small rooms equalled `diagnose`. Another 1,143 checks were not made within the four minutes that I gave them, and I did not find out why those were slow.
+
+### Whose limit it is
+
+I think that it is both ours and the machines'. A shard that has lost one copy needs both others for every commit and every fresh read, so a slow machine then sets its pace, whatever roles it has given up. A million's census needs every such shard, so all of the room's tickets wait, and the room loses its turns.
+That fits the goroutine dumps around the cut, where nearly all tickets waited for the census, but it was not traced. Without a zone, the busiest machines were 10 to 20% idle and the least busy 50%, so the load was uneven and the cluster not full.
+Every run had at least one host that kept a third or more of its machine's time, so no run shows a lost zone on sound machines.
