@@ -31,6 +31,9 @@ const (
 	gapForALane, longestGap = 200 * time.Microsecond, 6 * time.Millisecond
 	// A census visits every lane of a huge room, whose later rounds visit few. So it leaves only once in this long while tickets keep coming.
 	censusTick = 25 * time.Millisecond
+	// A census that has taken lateCensus waits for some slow node, as every ticket's does. Fewer tickets would not make it quicker,
+	// so its tickets give up their turns before they would cost the room any.
+	lateCensus = 400 * time.Millisecond
 	// fullBatch keeps a node's response to a few MB.
 	fullBatch = 64
 )
@@ -114,6 +117,9 @@ func (b *batches) ask(ctx context.Context, r *round) (*heard, error) {
 	joined, place := b.join(key, r, needs)
 	if joined == nil {
 		return nil, nil
+	}
+	if key.ticks {
+		defer time.AfterFunc(lateCensus, func() { stepAside(ctx) }).Stop()
 	}
 	select {
 	case <-joined.done:
