@@ -209,3 +209,31 @@ All 1,469 million reports were acknowledged, and the keynote covered exactly its
 I think that it is both ours and the machines'. A shard that has lost one copy needs both others for every commit and every fresh read, so a slow machine then sets its pace, whatever roles it has given up. A million's census needs every such shard, so all of the room's tickets wait, and the room loses its turns.
 That fits the goroutine dumps around the cut, where nearly all tickets waited for the census, but it was not traced. Without a zone, the busiest machines were 10 to 20% idle and the least busy 50%, so the load was uneven and the cluster not full.
 Every run had at least one host that kept a third or more of its machine's time, so no run shows a lost zone on sound machines.
+
+## Does the storm among 1.5 million hold on the release's code?
+
+A slow node now returns soon, and seals give way to tickets. The cluster is again three servers, held to 5 cores each, and four machines for the load and the edges. One run has the storm with no fault, one cuts a machine's power in it, and one does so in the wide mix, which the benchmark cannot play together with the storm.
+
+### No
+
+The code was `cf6939e3`. Each run was made once, and none compared digests. Every report was acknowledged in the end.
+
+| | the storm, seed 6403 | the storm, seed 6404, a power cut at 120 s | the wide mix, seed 6405, a power cut at 50 s |
+| --- | --- | --- | --- |
+| time that the hosts kept, of each server | 15 to 30%, for most of the run | up to 25% of two | 25% of one |
+| right at once | 74.8% | 83.0% | |
+| refused | 17.7% of the calls | none before the cut, and 11.0% of all calls | 2 of 8,334 tickets |
+| the answers' p99 in each 10 s | 0.7 to 4.6 s | 0.5 to 1.0 s, and then 1.2 to 3.0 s | 0.4 to 1.2 s |
+| wrong | 1 of 16,361 | none | none |
+| times that reports were refused | 152,668 | 16,422 | 1.9 million |
+| the nodes' memory at the end | 41 GiB | 26 GiB, on two | 25 GiB, on two |
+
+The first is worse than the same seed at `1a2110f4`, which had 88%. All three of its hosts kept much of their time, so no node counted as slow, and the nodes had about 12 cores in place of 15. I cannot rule out that the changes in between cost something.
+Reports were refused in that run's storm, as they had not been when tickets were sure of only one core in five. So the tickets' larger share probably has that price on machines that are short of cores. Clients sent those reports again.
+
+## What is left
+
+- **Three nodes of 5 cores are full.** Reports take 8 to 9 of the 15 cores, and the storm's busiest minute wants 5 or more. Only a cheaper report or a cheaper ticket helps, and [both profiles are flat](storm-cpu-and-memory.md).
+- **The nodes' memory doubles in a storm at this size,** from 17 GiB to 37 or more. Caches and the collector explain that on 60,000. Here it is not traced.
+- **A shard with a lost copy and a slow one holds up a million's census.** An answer that names the late lanes would serve, but P10 forbids it.
+- **Not run:** three regions on 24 machines, a lost region that has clients, the storm together with the wide mix, and 100 nodes.

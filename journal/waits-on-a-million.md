@@ -138,3 +138,8 @@ A ticket could give up its turn while its census is late. But on a full machine 
 | passing tickets to three judges | A census from own copies needs a node |
 
 **A census still visits every lane,** at about 17 µs each, or 1 ms a ticket on a million. That is the one part of a ticket that grows with the room.
+
+## Against 4.0.0, for the release
+
+Three alternating runs of `696cfdd0` and `b0ff2df5`, on seeds 711 to 713, are in [the performance page](../docs/performance.md#a-room-of-a-million). The cores waited for their host for 12, 1 and 506 core-seconds with the old build, and for 10, 1,376 and 3 with the new one, so only the first is a clean pair.
+In it, the answers' median fell from 1,466 to 610 ms and their p99 from 3,506 to 2,228 ms, on the same 21 cores. The machine was full in every run, and with the other two seeds the load's own ticks were 4 to 23 s late at p99.
