@@ -8,7 +8,7 @@ No acknowledged data was lost, nothing erased came back, and no two finals on on
 
 ## Method
 
-[The fault harness](../test/faults/README.md) ran on new seeds, on one machine that other work shared. Three long runs shared 10 or 12 cores at a time, so most runs say little about time. No run was repeated to make it pass, and all are listed.
+The fault harness in `test/faults` ran on new seeds, on one machine that other work shared. Three long runs shared 10 or 12 cores at a time, so most runs say little about time. No run was repeated to make it pass, and all are listed.
 Unlike in [4.0.0](record-4.0.0.md), no second driver repeated the older promises, so they rest on the harness's own checker. That caught the three mutants that were tried: `ack-before-fsync`, `no-dedup` and `lane-skipped` (e6cd5f18, seed 5120).
 
 The harness holds no ticket, plants no observation, and checks only about eight counts of `everybody` in a run. A script that is not in the repository checked those, on three nodes and an edge that were killed, stopped, paused and emptied.
@@ -68,7 +68,7 @@ The provisional verdict blamed the viewer, and later ones were `inconclusive`, a
 
 ## Each promise
 
-[COVERAGE.md](../test/faults/COVERAGE.md) names the check of each.
+`test/faults/COVERAGE.md` names the check of each.
 
 | promises | result on the frozen code |
 | --- | --- |
