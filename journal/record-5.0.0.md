@@ -101,4 +101,5 @@ P49 to P58, P60, P62, P66, P68, P71 to P73, P75 to P78, P85, P91, P95 and P97 ha
 - A held ticket is answered early by a node that is stopping or is of 4.0.0, and gets 429 beyond a limit. The contract names neither.
 - [The promises](../docs/promises.md) have no entry for the panel, `everybody`, held tickets, observations, waiting streams or slow machines. Other pages describe them.
 - That page leaves out some clauses of the promises as they were set: P27's secret for each URL and one id for repeats, P30's "no 503", and P63's token that was issued to this client. It denies none of them.
+- After this record, that page got those clauses back, and P98 to P100 for the panel, observations and held tickets.
 - The known issues list open breaches of P8, P13, P21, P26, P29, P31, P32, P39, P43, P44, P47, P49 and P54, as bugs.
