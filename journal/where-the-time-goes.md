@@ -213,3 +213,13 @@ This is the manual's command with seed 401, one run each. A run at `2e2b8efc` wa
 Choosing among namesakes was 8% in the first run, and is gone from the second. Judging is then 2 ms an answered ticket, so that is no longer the limit.
 Nearly all refusals come from the room's share of a gateway's places, which each ticket holds for a second while it waits. What it waits for was not measured. The census, which needs every lane, is the first suspect.
 Lanes outside the panel also still do work for questions: 7% in bringing windows up to date, 5.5% in tolls and 4.6% in counts of the crowd. Relays' totals take another 5%.
+
+
+## The runs for the release
+
+[The performance page](../docs/performance.md#a-real-storm) has three alternating runs of `696cfdd0` and `c722327a` on seeds 701 to 703, which nothing had been tuned to. The new build's load generator drove both, and its client skips a node that has just been silent.
+The cores waited for their host for 2, 1 and 23 core-seconds with the old build, and for 2, 3 and 68 with the new one. With the reports' cost left in, a ticket took 114, 119 and 123 ms, and then 64, 54 and 51.
+
+There was no time for a run with no tickets. The check of digests was on only for seed 703, and compared none in the 176 s that it had, which is about what a storm takes to become final. The one wrong answer was not traced.
+
+The page had these figures before, for `126c84eb` on seeds 601 to 603 with profiling on: 99.82, 99.82 and 99.16% right at once, a p99 of 69, 475 and 2,310 ms, and 38, 44 and 66 ms a ticket. The third run had a contended host, and 0.5% of its calls were refused. None of their 693 sampled digests differed from `diagnose`.
