@@ -10,10 +10,12 @@ const (
 	VersionOfRelease5 = 7
 	// SlowNodesFrom lets the map call a node slow.
 	SlowNodesFrom = VersionOfRelease5
+	// VersionOfRelease6 is that of release 6.0.0.
+	VersionOfRelease6 = 8
 	// LatestClusterVersion is that of a new cluster, and of one whose processes all run this release.
-	LatestClusterVersion = VersionOfRelease5
+	LatestClusterVersion = VersionOfRelease6
 )
 
 // RulesAt has, by cluster version, the rules.Version that every node then runs. Nothing else tells a shard that the old rules
 // judge no more, so new rules need a new cluster version.
-var RulesAt = map[int]int{5: 5, 6: 6, 7: 7}
+var RulesAt = map[int]int{5: 5, 6: 6, 7: 7, 8: 8}
