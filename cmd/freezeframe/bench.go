@@ -151,6 +151,9 @@ func (b *benchFlags) addClusterFlags(flags *pflag.FlagSet) {
 	flags.Var((*items)(&target.Nearby), "report-url", "send this part's reports only to these `URLs`, such as the edges on its own machine")
 	flags.StringVar(&b.keys, "keys", "", "its keys `file`")
 	flags.StringVar(&target.CAFile, "ca", "", "a PEM `file` of certificates to trust, in place of the system's")
+	byURL := []string{"node-url", "edge-url", "report-url"}
+	setRivals(flags, []string{"cluster"}, byURL)
+	setRivals(flags, []string{"data", "nodes", "edges", "port", "servers"}, append(byURL, "cluster"))
 	// Gives a baseline: a server that only acknowledges took 25 to 27 µs a report, against 18 to 24 for 1.0.0.
 	// Off, as it checks no verdict. Turn it on only against such a server. See journal/runs-of-1.0.0.md.
 	flags.BoolVar(&b.plan.AckOnly, "ack-only", false, "the --edge-url servers only acknowledge: register and ask nothing")

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -66,34 +67,48 @@ func newEraseCommand() *cobra.Command {
 		Short: "Erase a room's sessions, reports and issued verdicts",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			client, err := cluster.client()
-			if err != nil {
-				return err
-			}
-			return eraseRoom(cmd.Context(), client, args[0])
+			return cluster.erase(cmd, fmt.Sprintf("room %q", args[0]), func(client *apiclient.Client) error {
+				return eraseRoom(cmd.Context(), client, args[0])
+			})
 		},
 	}, &cobra.Command{
 		Use:   "person PARTICIPANT",
 		Short: "Erase the name of a participant, given by id, in every room",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			client, err := cluster.client()
-			if err != nil {
-				return err
-			}
-			return insist(cmd.Context(), func() error { return client.ErasePerson(cmd.Context(), args[0]) })
+			return cluster.erase(cmd, fmt.Sprintf("the name of participant %q in every room", args[0]), func(client *apiclient.Client) error {
+				return insist(cmd.Context(), func() error { return client.ErasePerson(cmd.Context(), args[0]) })
+			})
 		},
 	}, &cobra.Command{
 		Use:   "name ROOM PARTICIPANT",
 		Short: "Erase the name of a participant, given by id, and keep their reports",
 		Args:  cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			client, err := cluster.client()
-			if err != nil {
-				return err
-			}
-			return insist(cmd.Context(), func() error { return client.EraseName(cmd.Context(), args[0], args[1]) })
+			return cluster.erase(cmd, fmt.Sprintf("the name of participant %q in room %q", args[1], args[0]), func(client *apiclient.Client) error {
+				return insist(cmd.Context(), func() error { return client.EraseName(cmd.Context(), args[0], args[1]) })
+			})
 		},
-	}, newRepeatCommand(cluster.client))
+	}, newRepeatCommand(cluster))
 	return cmd
+}
+
+// erase runs an erasure, and says what it took from which cluster.
+func (t *target) erase(cmd *cobra.Command, what string, run func(*apiclient.Client) error) error {
+	client, where, err := t.clientToChange(cmd.Context())
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	if err := run(client); err != nil {
+		return fmt.Errorf("in %s: %w", where, err)
+	}
+	if where.status == nil {
+		where, _ = locate(cmd.Context(), client) // the cluster has come back meanwhile
+	}
+	fmt.Fprintf(cmd.OutOrStdout(), "Erased %s from %s.\n", what, where)
+	if where.isTrial() {
+		cmd.PrintErrln("That is a trial restore. Production, the cluster that its backup is of, keeps this data until you erase it there too.")
+	}
+	return nil
 }

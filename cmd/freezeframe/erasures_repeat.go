@@ -7,11 +7,10 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/spf13/cobra"
 
-	"example.com/freezeframe/internal/apiclient"
 	"example.com/freezeframe/internal/server/erasure"
 )
 
-func newRepeatCommand(connect func() (*apiclient.Client, error)) *cobra.Command {
+func newRepeatCommand(cluster *target) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "repeat",
 		Short: "Repeat the erasures that a vouch may have undone",
@@ -26,6 +25,7 @@ The nodes do that by themselves if a majority can read back their logs. Otherwis
 	// Ends the wait without the logs. Off, as what only the lost disks had erased is then served again.
 	// Turn it on only if nothing has been erased lately, or the logs are lost. See journal/bugs/vouch-undoes-erasure.md.
 	cmd.Flags().BoolVar(&noErasures, "no-erasures", false, "serve again, with whatever the vouch has brought back")
+	setRivals(cmd.Flags(), []string{"erasures"}, []string{"no-erasures"})
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		request := map[string]any{"no_erasures": noErasures}
 		if hasLogs := len(logs) > 0; hasLogs == noErasures {
@@ -41,7 +41,7 @@ The nodes do that by themselves if a majority can read back their logs. Otherwis
 		if err != nil {
 			return err
 		}
-		client, err := connect()
+		client, _, err := cluster.clientToChange(cmd.Context())
 		if err != nil {
 			return err
 		}

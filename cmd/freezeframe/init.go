@@ -107,6 +107,7 @@ func (r *restoreFlags) add(f *pflag.FlagSet) {
 	// cluster's would repeat nothing. Turn it on only after init has refused the right logs. See journal/bugs/rehearsal-erases-real-room.md.
 	f.BoolVar(&r.trustLogs, "trust-logs", false, "take the logs for those of the backup's cluster and its replacements, where init cannot tell")
 	f.StringVar(&r.as, "as", "", "the restore's `purpose`, trial or replacement, where init cannot see whether the backup's cluster still runs")
+	setRivals(f, []string{"erasures"}, []string{"no-erasures"})
 }
 
 // read returns the zero Restore if there is no --restore.

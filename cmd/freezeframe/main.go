@@ -7,11 +7,9 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 )
 
 // commands holds a constructor for each subcommand. Each file adds its own.
@@ -39,7 +37,7 @@ func newRootCommand() *cobra.Command {
 		Short: "Tell whose side a live video freeze was on",
 		Long: `Freezeframe tells whose side a live video freeze was on: the sender's, a relay's, or one viewer's.
 
-Every flag can also be set in the environment: --lane-size is FREEZEFRAME_LANE_SIZE.
+Every flag can also be set in the environment: --lane-size is FREEZEFRAME_LANE_SIZE. The command line comes first.
 The exit code is 0 for success, 1 for a failure or a refusal, and 2 for a wrong command line.`,
 		Version:           version(),
 		SilenceErrors:     true,
@@ -85,18 +83,3 @@ func onStart(cmd *cobra.Command, note func()) {
 type usageError struct{ error }
 
 func usagef(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
-
-func flagsFromEnv(flags *pflag.FlagSet) error {
-	var failed error
-	flags.VisitAll(func(f *pflag.Flag) {
-		name := "FREEZEFRAME_" + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
-		value := os.Getenv(name)
-		if value == "" || f.Changed || f.Name == "help" || f.Name == "version" {
-			return
-		}
-		if err := flags.Set(f.Name, value); err != nil {
-			failed = errors.Join(failed, fmt.Errorf("%s: %w", name, err))
-		}
-	})
-	return failed
-}

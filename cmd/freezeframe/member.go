@@ -38,7 +38,7 @@ This needs an operator key.`,
 		action := &cobra.Command{
 			Use: use, Short: short, Args: count,
 			RunE: func(cmd *cobra.Command, args []string) error {
-				client, err := cluster.client()
+				client, where, err := cluster.clientToChange(cmd.Context())
 				if err != nil {
 					return err
 				}
@@ -60,6 +60,9 @@ This needs an operator key.`,
 				var failed error
 				for _, node := range args {
 					_, err := client.Operate(cmd.Context(), http.MethodPost, path(node)+"?"+params.Encode(), nil)
+					if err == nil && acceptLoss {
+						cmd.PrintErrf("Vouched for %s in %s. Any reports that only an absent node holds are given up.\n", node, where)
+					}
 					failed = errors.Join(failed, err)
 				}
 				return failed

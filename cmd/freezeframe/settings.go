@@ -42,7 +42,7 @@ a node's flags count only when it is founded. A change needs an operator key, an
 				query.Set(param.name, fmt.Sprint(param.value))
 			}
 		}
-		client, err := cluster.client()
+		client, where, err := cluster.clientToChange(cmd.Context())
 		if err != nil {
 			return err
 		}
@@ -50,6 +50,10 @@ a node's flags count only when it is founded. A change needs an operator key, an
 			query.Set("delete_older", fmt.Sprint(*deleteOlder))
 			if err := client.Change(cmd.Context(), "/v1/settings", query); err != nil {
 				return err
+			}
+			cmd.PrintErrf("Changed the settings of %s.\n", where)
+			if *deleteOlder && wanted.Retention != 0 {
+				cmd.PrintErrf("It deletes what is older than %s.\n", placement.FormatDuration(wanted.Retention))
 			}
 		}
 		status, _, err := fetchStatus(cmd.Context(), client)

@@ -92,6 +92,9 @@ func printStatus(out io.Writer, status *dispatch.Status) error {
 	}
 	fmt.Fprintf(table, "\n%d shards: %d without a leader, %d with a copy behind, %d moving\n", len(status.Shards), leaderless, behind, moving)
 	fmt.Fprintf(table, "Cluster version %d. %s\n", max(1, status.ClusterVersion), describeSettings(status, placement.Settings{}))
+	if status.Trial {
+		fmt.Fprintln(table, "This is a trial restore. What is erased or changed here does not reach the cluster that its backup is of.")
+	}
 	for _, n := range status.Nodes {
 		for _, warning := range n.Warnings {
 			fmt.Fprintf(table, "Warning: %s: %s\n", n.Addr, warning)

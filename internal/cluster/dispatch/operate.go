@@ -29,6 +29,8 @@ type Status struct {
 	Version uint64 `json:"map_version"`
 	// ClusterVersion rises once every process runs a later release.
 	ClusterVersion int `json:"cluster_version"`
+	// Trial says that the cluster is a trial restore.
+	Trial bool `json:"trial,omitzero"`
 	// Settings is nil until the cluster has taken its first.
 	Settings *SettingsStatus `json:"settings,omitzero"`
 	Nodes    []NodeStatus    `json:"nodes"`
@@ -122,7 +124,7 @@ func (c *Client) statusNow(ctx context.Context) *Status {
 	ctx, cancel := context.WithTimeout(ctx, statusPatience)
 	defer cancel()
 	m, _ := c.Map()
-	status := &Status{Cluster: placement.ClusterName(m.Cluster), Version: m.Version, ClusterVersion: m.ClusterVersion(), Nodes: make([]NodeStatus, len(m.Nodes))}
+	status := &Status{Cluster: placement.ClusterName(m.Cluster), Version: m.Version, ClusterVersion: m.ClusterVersion(), Trial: m.Lineage.Trial, Nodes: make([]NodeStatus, len(m.Nodes))}
 	answers := make([]*Health, len(m.Nodes))
 	var polls sync.WaitGroup
 	for i, node := range m.Nodes {

@@ -1682,6 +1682,7 @@ components:
               other_cluster: {type: boolean, description: "A node of another cluster answers at its address, as after a restore. A vouch for any node then needs accept_loss."}
               halted_copies: {type: integer, description: The copies that a panic has stopped.}
               failing: {type: boolean, description: "Some of its work fails, as on the archive, a seal or the audit log. Its warnings say which."}
+        trial: {type: boolean, description: The cluster is a trial restore.}
         directory_leaderless: {type: boolean}
         directory_moving: {type: boolean}
         shards:
