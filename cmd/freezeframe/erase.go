@@ -13,7 +13,7 @@ import (
 	"example.com/freezeframe/internal/lib/sleep"
 )
 
-// erasePatience outlasts an election, a backup's cut or a burst of load.
+// erasePatience counts from the last try that got further. It outlasts an election, a backup's cut or a burst of load.
 const erasePatience = 2 * time.Minute
 
 // insist repeats an erasure for as long as the cluster asks for that. One that broke off may have left a room half erased.
@@ -21,6 +21,9 @@ func insist(ctx context.Context, erase func() error) error {
 	for began := time.Now(); ; {
 		err := erase()
 		refused, answered := errors.AsType[*apiclient.Error](err)
+		if answered && refused.Refusal.Unfinished {
+			began = time.Now()
+		}
 		if !answered || refused.RetryAfter <= 0 || time.Since(began)+refused.RetryAfter > erasePatience || !sleep.For(ctx, refused.RetryAfter) {
 			return err
 		}
@@ -57,7 +60,7 @@ func newEraseCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "erase",
 		Short: "Erase a room, or a participant's name",
-		Long:  "Erase a room, or a participant's name, from every copy. This cannot be undone, and needs an operator key.\nIt succeeds once a majority of the nodes has it in their audit logs, from which a restore repeats it.\nIf the cluster is busy or partly away, it goes on trying for two minutes.",
+		Long:  "Erase a room, or a participant's name, from every copy. This cannot be undone, and needs an operator key.\nIt succeeds once a majority of the nodes has it in their audit logs, from which a restore repeats it.\nIf the cluster is busy or partly away, it goes on trying, until it has got no further for two minutes.",
 		Args:  cobra.NoArgs,
 		RunE:  func(*cobra.Command, []string) error { return usagef("say what to erase: person, room or name") },
 	}
@@ -93,9 +96,18 @@ func newEraseCommand() *cobra.Command {
 	return cmd
 }
 
+// clientToErase stays with a process that has just answered. A second copy of a long erasure would only slow the first.
+func (t *target) clientToErase(ctx context.Context) (*apiclient.Client, whereabouts, error) {
+	client, where, err := t.clientToChange(ctx)
+	if err == nil && where.status != nil {
+		client.StayWith(where.answeredAt)
+	}
+	return client, where, err
+}
+
 // erase runs an erasure, and says what it took from which cluster.
 func (t *target) erase(cmd *cobra.Command, what string, run func(*apiclient.Client) error) error {
-	client, where, err := t.clientToChange(cmd.Context())
+	client, where, err := t.clientToErase(cmd.Context())
 	if err != nil {
 		return err
 	}

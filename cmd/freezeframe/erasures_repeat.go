@@ -1,12 +1,16 @@
 package main
 
 import (
+	"context"
+	"crypto/rand"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/spf13/cobra"
 
+	"example.com/freezeframe/internal/apiclient"
 	"example.com/freezeframe/internal/server/erasure"
 )
 
@@ -27,29 +31,61 @@ The nodes do that by themselves if a majority can read back their logs. Otherwis
 	cmd.Flags().BoolVar(&noErasures, "no-erasures", false, "serve again, with whatever the vouch has brought back")
 	setRivals(cmd.Flags(), []string{"erasures"}, []string{"no-erasures"})
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		request := map[string]any{"no_erasures": noErasures}
 		if hasLogs := len(logs) > 0; hasLogs == noErasures {
 			return usagef("give either --erasures, with the nodes' audit logs, or --no-erasures, which serves whatever the vouch has brought back")
-		} else if hasLogs {
-			statements, err := erasure.ReadStatements(logs)
-			if err != nil {
+		}
+		var statements *erasure.Statements
+		if !noErasures {
+			var err error
+			if statements, err = erasure.ReadStatements(logs); err != nil {
 				return fmt.Errorf("--erasures: %w", err)
 			}
-			request["logs"] = statements
 		}
-		body, err := json.Marshal(request)
-		if err != nil {
-			return err
-		}
-		client, _, err := cluster.clientToChange(cmd.Context())
+		client, where, err := cluster.clientToErase(cmd.Context())
 		if err != nil {
 			return err
 		}
 		defer client.Close()
-		return insist(cmd.Context(), func() error {
-			_, err := client.Operate(cmd.Context(), http.MethodPost, "/v1/erasures/repeat", body)
+		if noErasures {
+			return askToRepeat(cmd.Context(), client, func() any { return map[string]any{"no_erasures": true} })
+		}
+		if err := repeatInParts(cmd.Context(), client, statements); err != nil {
 			return err
-		})
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Repeated the erasures that %s may have lost.\n", where)
+		return err
 	}
 	return cmd
+}
+
+// repeatInParts sends logs of any length. Only their last part lets the cluster serve again.
+func repeatInParts(ctx context.Context, client *apiclient.Client, logs *erasure.Statements) error {
+	parts, began, run := logs.Parts(), time.Now(), rand.Text()
+	for i, part := range parts {
+		field := "part"
+		if i == len(parts)-1 {
+			field = "logs"
+		}
+		err := askToRepeat(ctx, client, func() any {
+			part.Run.ID = run
+			if i > 0 {
+				part.Run.BeganMsAgo = time.Since(began).Milliseconds()
+			}
+			return map[string]any{field: part}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func askToRepeat(ctx context.Context, client *apiclient.Client, request func() any) error {
+	return insist(ctx, func() error {
+		body, err := json.Marshal(request())
+		if err == nil {
+			_, err = client.Operate(ctx, http.MethodPost, "/v1/erasures/repeat", body)
+		}
+		return err
+	})
 }

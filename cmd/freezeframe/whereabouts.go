@@ -22,6 +22,8 @@ type whereabouts struct {
 	urls []string
 	// status is nil if no process has given one, as in an outage. The command may still succeed.
 	status *dispatch.Status
+	// answeredAt is the first URL that gave one.
+	answeredAt string
 }
 
 // locate asks each of a client's URLs which cluster it serves. It fails if they differ, as any of them may be given the change.
@@ -39,15 +41,14 @@ func locate(ctx context.Context, client *apiclient.Client) (whereabouts, error) 
 		})
 	}
 	asking.Wait()
-	var first string
 	for i, answer := range answers {
 		switch {
 		case answer.Cluster == "":
 		case found.status == nil:
-			found.status, first = &answers[i], found.urls[i]
+			found.status, found.answeredAt = &answers[i], found.urls[i]
 		case answer.Cluster != found.status.Cluster:
 			return found, usagef("%s serves cluster %s, and %s serves cluster %s, so nothing was changed; give the URLs of one cluster",
-				redacted(first), found.status.Cluster, redacted(found.urls[i]), answer.Cluster)
+				redacted(found.answeredAt), found.status.Cluster, redacted(found.urls[i]), answer.Cluster)
 		}
 	}
 	return found, nil

@@ -53,6 +53,8 @@ type Client struct {
 	watch   watch
 	health  map[string]*nodeHealth
 	repeats retrybudget.Budget
+	// favourite is set by StayWith.
+	favourite string
 }
 
 // New returns a client.

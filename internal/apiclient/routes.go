@@ -153,7 +153,7 @@ func (c *Client) ExportWith(ctx context.Context, room string, span clock.Span, e
 
 // Operate calls any route with the operator key, and returns the answer's body. A change succeeds only if the cluster says that it is done.
 func (c *Client) Operate(ctx context.Context, method, path string, body []byte) ([]byte, error) {
-	answer, err := c.call(ctx, request{method, path, c.config.OperatorKey, body}, writePatience)
+	answer, err := c.operate(ctx, request{method, path, c.config.OperatorKey, body})
 	switch {
 	case err != nil:
 	case method != http.MethodGet:

@@ -174,7 +174,7 @@ func (e *erasure) concernsAny(ctx context.Context) (bool, error) {
 	}
 	found, err := e.router.openToErase(e.room).Ask(ctx, &scan.Question{People: []string{c.Participant}})
 	return err == nil && slices.ContainsFunc(found.People, func(m scan.Member) bool {
-		// A repeat has just taken the name of a session that was registered ahead.
+		// A repeat may just have taken the name of a session that was registered ahead. The home knows which notes that concerns.
 		return c.Repeats == 0 || m.From <= c.Repeats || m.Name == ""
 	}), err
 }

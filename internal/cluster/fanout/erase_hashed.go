@@ -78,11 +78,11 @@ func (x *Erasures) BuryAgain(ctx context.Context, sessions []command.ErasedSessi
 	return forEachShard(x.router.cluster.Shards(), func(shard uint32) error { return x.buryHomeless(ctx, shard, sessions, at) })
 }
 
-// buriedAtOnce, in bytes, keeps a command under 1 MB.
-const buriedAtOnce = 440_000
+// BuriedAtOnce, in bytes, keeps a command under 1 MB.
+const BuriedAtOnce = 440_000
 
 func (x *Erasures) buryHomeless(ctx context.Context, shard uint32, sessions []command.ErasedSession, at int64) error {
-	for some := range tombstone.InParts(sessions, buriedAtOnce) {
+	for some := range tombstone.InParts(sessions, BuriedAtOnce) {
 		if err := done(x.router.propose(ctx, shard, command.KindErasePerson, &command.ErasePerson{Sessions: some, At: at})); err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 )
 
@@ -23,5 +24,27 @@ func WhileErasureAdvances(ctx context.Context, stall time.Duration) (context.Con
 func noteProgress(ctx context.Context) {
 	if advance, wanted := ctx.Value(erasureProgressKey{}).(func()); wanted {
 		advance()
+	}
+}
+
+type erasureGainsKey struct{}
+
+// ErasureGains tells whether a try at an erasure has done anything that the next one need not do again.
+type ErasureGains struct{ any atomic.Bool }
+
+// WithErasureGains returns the context of such a try.
+func WithErasureGains(ctx context.Context) (context.Context, *ErasureGains) {
+	g := new(ErasureGains)
+	return context.WithValue(ctx, erasureGainsKey{}, g), g
+}
+
+// Any reports whether there has been one.
+func (g *ErasureGains) Any() bool { return g.any.Load() }
+
+// NoteErasureGain is for the end of a step that is done for good.
+func NoteErasureGain(ctx context.Context) {
+	noteProgress(ctx)
+	if g, wanted := ctx.Value(erasureGainsKey{}).(*ErasureGains); wanted {
+		g.any.Store(true)
 	}
 }

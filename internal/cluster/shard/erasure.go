@@ -48,7 +48,7 @@ func (s *Shard) sweepAfterErasure(c *command.Sweep) (command.Result, error) {
 func (s *Shard) eraser() eraser.Eraser {
 	e := eraser.Eraser{Tombstones: s.tombstones(), Notes: s.notes(), Frozen: s.frozen(), BeforeRelease3: s.replaysBefore(boundsFrom), PurgeSoon: s.purgeSoon}
 	e.Tombstones.NoLanes, e.Tombstones.ByTimeAlone = e.BeforeRelease3, s.replaysBefore(sessionTombstonesFrom)
-	e.Tombstones.LoadsUnasked = s.replaysBefore(reloadsFrom)
+	e.Tombstones.LoadsUnasked, e.Tombstones.BeforeRelease6 = s.replaysBefore(reloadsFrom), s.replaysBefore(placement.VersionOfRelease6)
 	e.Buried = func(sessions int) { s.addUnsealed(sessions * tombstoneBytes) }
 	e.LaneByID = func(id uint64) (*eraser.Lane, error) {
 		h, err := s.byID(id)

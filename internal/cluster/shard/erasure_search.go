@@ -71,6 +71,15 @@ func (s *Shard) ErasedSessions(ctx context.Context, q *eraser.StandingQuestion) 
 	return met, err
 }
 
+// UnlistedSessions returns the next page of those in a room that the list of erasures may lack.
+func (s *Shard) UnlistedSessions(ctx context.Context, q *eraser.UnlistedQuestion) (tombstone.Page, error) {
+	return readValue(s, func() (tombstone.Page, error) {
+		return s.tombstones().Unlisted(q.Room, q.After, func(prefix, from string, visit func(string, []byte) bool) error {
+			return s.table.Search(ctx, prefix, from, visit)
+		})
+	})
+}
+
 func (s *Shard) hasErasedName(home *held, participant string) (bool, error) {
 	// The tombstone is read first, as an erasure leaves it after it has marked the head.
 	at, err := s.tombstones().NameErasedAt(eraser.PlaceOf(home.head.Name, nil), participant)

@@ -118,23 +118,24 @@ func (s *Shard) registration(in *intent, h *held) *tombstone.Registration {
 	if h != nil {
 		r.Older = h.head.ErasedNames
 		r.Lane = &tombstone.Living{Since: h.head.LastExpiry, Erasing: h.head.Erasing}
-		r.Lane.Has = func(session *report.Session) (bool, error) { return s.roomHas(h, session) }
+		r.Lane.Find = func(session *report.Session) (tombstone.Stored, error) { return s.findStored(h, session) }
 	}
 	return r
 }
 
-// roomHas reports whether a home has given a lane to a session of that id.
-func (s *Shard) roomHas(home *held, session *report.Session) (bool, error) {
+// findStored looks a session's id up in a lane and, if that is a home, among those that it has given to further lanes.
+func (s *Shard) findStored(h *held, session *report.Session) (stored tombstone.Stored, _ error) {
 	sessions := []report.Session{*session}
-	a, err := s.lookUp(home, sessions)
+	a, err := s.lookUp(h, sessions)
 	if err != nil {
-		return false, err
+		return stored, err
 	}
-	s.changeWithoutUse(home)
-	defer home.mu.Unlock()
-	err = s.recallFor(home, sessions)
-	_, known := a.known(session.ID)
-	return known, err
+	s.changeWithoutUse(h)
+	defer h.mu.Unlock()
+	err = s.recallFor(h, sessions)
+	_, stored.Known = a.known(session.ID)
+	stored.Session, stored.Registered = h.lane.Find(session.ID)
+	return stored, err
 }
 
 func (in *intent) takeOut(void []int) {

@@ -79,6 +79,8 @@ type Error struct {
 	Room string `json:"room,omitzero"`
 	// Provisional says that a question back may change, as reports on a time that the ticket may mean can still come.
 	Provisional bool `json:"provisional,omitzero"`
+	// Unfinished says that a long job has got further, and that the same request goes on from there.
+	Unfinished bool `json:"unfinished,omitzero"`
 	// Found is whom the refusal tells of. It passes between nodes for the audit log, and is no part of the answer.
 	Found Subject `json:"-" cbor:"found,omitzero"`
 }

@@ -27,6 +27,7 @@ import (
 	"example.com/freezeframe/internal/cluster/fanout"
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/cluster/shard/eraser"
+	"example.com/freezeframe/internal/cluster/shard/tombstone"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/apierr"
@@ -51,6 +52,8 @@ type Rooms interface {
 	EraseBarredName(ctx context.Context, room, participant string, repeats int64) error
 	HasErasedName(ctx context.Context, room, participant string) (bool, error)
 	ErasedSessions(ctx context.Context, room, participant string) ([]command.ErasedSession, error)
+	UnlistedSessions(ctx context.Context, room string, after *command.Listed) (tombstone.Page, error)
+	NoteListed(ctx context.Context, room string, upTo *command.Listed) error
 	FingerprintsIn(ctx context.Context, room eraser.Hash, by int64) ([]command.ErasedSession, error)
 	Stays(ctx context.Context, q *scan.StaysQuestion) (scan.Stays, error)
 
@@ -105,13 +108,20 @@ type Eraser struct {
 	Rooms Rooms
 	List  *List
 	// Vouches is nil in an edge.
-	Vouches *Vouches
-	Now     func() time.Time
+	Vouches    *Vouches
+	Unfinished *LastRun
+	Now        func() time.Time
 }
 
 // Erase succeeds once a restore can no longer undo the erasure.
 // One that finds nothing is numbered too, and returned with its error, since an older backup may have what it names.
 func (e *Eraser) Erase(ctx context.Context, r Request) (Erasure, error) {
+	ctx, gains := fanout.WithErasureGains(ctx)
+	whole, err := e.eraseAndList(ctx, r)
+	return whole, unfinished(err, gains)
+}
+
+func (e *Eraser) eraseAndList(ctx context.Context, r Request) (Erasure, error) {
 	var parts []Erasure
 	var at int64
 	var met sessions
@@ -128,12 +138,45 @@ func (e *Eraser) Erase(ctx context.Context, r Request) (Erasure, error) {
 		return Erasure{}, outcome
 	}
 	whole.Sessions = met.list
-	number, err := e.List.secure(ctx, inPieces(append(parts, whole)))
+	number, err := e.secure(ctx, append(parts, whole))
 	if err != nil {
-		return Erasure{}, apierr.New(apierr.Unavailable, "the cluster no longer has this, but a restore could bring it back, so erase it again: %v", err)
+		return Erasure{}, err
 	}
 	whole.Number = number
 	return whole, outcome
+}
+
+func (e *Eraser) secure(ctx context.Context, erasures []Erasure) (number uint64, _ error) {
+	number, err := e.List.secure(ctx, inPieces(erasures))
+	if err != nil {
+		return 0, apierr.New(apierr.Unavailable, "the cluster no longer has this, but a restore could bring it back, so erase it again: %v", err)
+	}
+	return number, nil
+}
+
+// listSessions has the nodes log an erased room's sessions, page by page, and returns the time under which they did.
+// It leaves those of a small room in met, for the erasure's own entry.
+func (e *Eraser) listSessions(ctx context.Context, room string, at int64, met *sessions) (int64, error) {
+	for after := (*command.Listed)(nil); after == nil || !after.IsLast(); {
+		page, err := e.Rooms.UnlistedSessions(ctx, room, after)
+		if page.UpTo == nil || err != nil {
+			met.list = page.Sessions
+			return at, err
+		}
+		// Every try lists them under the time of the room's removal, so that a restore joins the pages.
+		some := made(room, "", cmp.Or(page.UpTo.ErasedAt, at))
+		some.Sessions, after, at = page.Sessions, page.UpTo, max(at, some.At)
+		if len(some.Sessions) > 0 {
+			_, err = e.secure(ctx, []Erasure{some})
+		}
+		if err == nil {
+			err = e.Rooms.NoteListed(ctx, room, after)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	return at, nil
 }
 
 func foundNothing(err error) bool {
@@ -152,13 +195,18 @@ func (e *Eraser) eraseInRoom(ctx context.Context, r Request, met *sessions) (at 
 	default:
 		err = e.Rooms.EraseRoom(ctx, r.Room)
 	}
-	if err == nil {
+	at = cmp.Or(at, erased.At())
+	switch {
+	case err != nil:
+	case r.Participant != "":
 		err = met.addFrom(ctx, e.Rooms, r.Room, r.Participant)
+	default:
+		at, err = e.listSessions(ctx, r.Room, at, met)
 	}
 	if errors.Is(err, context.Canceled) {
 		err = apierr.New(apierr.Unavailable, "a shard did not take its part of the erasure in time; try again")
 	}
-	return cmp.Or(at, erased.At()), err
+	return at, err
 }
 
 // erasePerson bars a name on every shard at one time, and then erases it in each of the person's rooms at a later one.
@@ -228,7 +276,11 @@ func (e *Eraser) eraseUnlessDone(ctx context.Context, room, participant string, 
 			return err
 		}
 	}
-	return e.Rooms.EraseBarredName(ctx, room, participant, repeats)
+	err := e.Rooms.EraseBarredName(ctx, room, participant, repeats)
+	if err == nil && named && repeats == 0 {
+		fanout.NoteErasureGain(ctx)
+	}
+	return err
 }
 
 // roomsOf returns the rooms of a participant's sessions that joined after a time, and whether any of those has a name or a left_reason.

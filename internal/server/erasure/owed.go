@@ -180,32 +180,30 @@ func namesUnfound(e *audit.Entry) bool {
 	return whole && (code == apierr.UnknownRoom || code == apierr.UnknownParticipant)
 }
 
+// erasureIn returns an entry's erasure, without its sessions.
+func erasureIn(entry *audit.Entry) Erasure {
+	e := made(entry.Room, entry.Participant, entry.From)
+	if !e.HasIDs() {
+		e.Hashes, _ = parseHashes(entry.RoomHash, entry.ParticipantHash)
+	}
+	return e
+}
+
 // distinct returns each erasure once, with its ids if any entry has them, and the sessions of all.
 func distinct(entries []audit.Entry) (erasures []Erasure) {
-	type identity struct {
-		at     int64
-		hashes eraser.Hashes
-	}
-	type piece struct {
-		place    int
-		sessions string
-	}
 	places, pieces := map[identity]int{}, map[piece]bool{}
 	for _, entry := range entries {
-		e := made(entry.Room, entry.Participant, entry.From)
-		if !e.HasIDs() {
-			e.Hashes, _ = parseHashes(entry.RoomHash, entry.ParticipantHash)
-		}
-		place, seen := places[identity{e.At, e.Hashes}]
+		e := erasureIn(&entry)
+		place, seen := places[e.identity()]
 		if !seen {
 			place, erasures = len(erasures), append(erasures, e)
-			places[identity{e.At, e.Hashes}] = place
+			places[e.identity()] = place
 		}
 		known := &erasures[place]
 		if e.HasIDs() {
 			known.Room, known.Participant = e.Room, e.Participant
 		}
-		if one := (piece{place, string(entry.Sessions)}); !pieces[one] {
+		if one := (piece{e.identity(), eraser.HashOf(string(entry.Sessions))}); !pieces[one] {
 			met, _ := decodeSessions(entry.Sessions) // which reading the log has checked
 			known.Sessions, pieces[one] = append(known.Sessions, met...), true
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/freezeframe/internal/cluster/shard/eraser"
 	"example.com/freezeframe/internal/server/audit"
 )
 
@@ -17,13 +18,34 @@ import (
 // one to spare, and so replaces an absent copy long before.
 const missedFor = 24 * time.Hour
 
+// scope says which of the erasures that the list still has are repeated too.
+type scope int
+
+const (
+	onlyLost scope = iota
+	// recentInLogs is for a part of some logs. Their last part takes the rest.
+	recentInLogs
+	allRecent
+)
+
 // Redo makes the erasures again that a vouch may have undone: those that some audit logs have and the list lacks, and
 // all recent ones if the node is known to have lost data. The cluster serves meanwhile, so a later meeting is spared.
 func (e *Eraser) Redo(ctx context.Context, logs *Statements, lostData bool) error {
+	return e.redo(ctx, logs, scopeAfter(lostData), new(steps))
+}
+
+func scopeAfter(lostData bool) scope {
+	if lostData {
+		return allRecent
+	}
+	return onlyLost
+}
+
+func (e *Eraser) redo(ctx context.Context, logs *Statements, wanted scope, done *steps) error {
 	m, _ := e.List.Map()
 	// The logs have been read first, so the list cannot merely be behind them.
 	logged := ofCluster(logs.Erased, m.Cluster)
-	if len(logged) == 0 && !lostData {
+	if len(logged) == 0 && wanted != allRecent {
 		return nil
 	}
 	listed, err := e.List.all(ctx)
@@ -33,19 +55,52 @@ func (e *Eraser) Redo(ctx context.Context, logs *Statements, lostData bool) erro
 	if len(listed) > 0 {
 		logged = slices.DeleteFunc(logged, func(x audit.Entry) bool { return x.Erasure < listed[0].Erasure })
 	}
-	// Each erasure keeps the place of its first entry, so those that only the logs have come last.
-	kept, all := len(distinct(listed)), distinct(slices.Concat(listed, logged))
-	lost, since := all[kept:], e.Now().Add(-missedFor).UnixMilli()
-	recent := slices.DeleteFunc(all[:kept], func(x Erasure) bool { return !lostData || x.At < since })
-	// One with neither ids nor sessions may have found nothing. It then left no tombstone, and a repeat would take what was registered after it.
-	confirmed := slices.DeleteFunc(slices.Concat(lost, recent), func(x Erasure) bool { return !x.HasIDs() && len(x.Sessions) == 0 })
-	if err := e.repeatAll(ctx, &Owed{Erasures: confirmed, UndoneBefore: math.MaxInt64}); err != nil {
+	lost := lacking(listed, logged)
+	isLost, isLogged, since := identitiesOf(lost), identitiesOf(distinct(logged)), e.Now().Add(-missedFor).UnixMilli()
+	owed := slices.DeleteFunc(distinct(slices.Concat(listed, logged)), func(x Erasure) bool {
+		// One with neither ids nor sessions may have found nothing. It then left no tombstone, and a repeat would take what was registered after it.
+		confirmed := x.HasIDs() || len(x.Sessions) > 0
+		inScope := x.At >= since && (wanted == allRecent || wanted == recentInLogs && isLogged[x.identity()])
+		return !confirmed || !isLost[x.identity()] && !inScope
+	})
+	if err := e.repeatAll(ctx, &Owed{Erasures: owed, UndoneBefore: math.MaxInt64}, done); err != nil {
 		return err
 	}
 	if len(lost) > 0 {
-		slog.Warn("repeated the erasures that were lost in a vouch", "erasures", len(lost))
+		slog.Warn("repeated the erasures that were lost in a vouch", "erasures", len(isLost))
 	}
 	return e.relist(ctx, lost)
+}
+
+// lacking returns the logged entries that the list does not have. It may have lost only some of a large erasure's.
+func lacking(listed, logged []audit.Entry) (lost []Erasure) {
+	have := map[piece]bool{}
+	note := func(entry *audit.Entry) (isNew bool) {
+		x := erasureIn(entry)
+		some := piece{x.identity(), eraser.HashOf(string(entry.Sessions))}
+		isNew = !have[some]
+		have[some], have[piece{identity: x.identity()}] = true, true
+		return isNew
+	}
+	for i := range listed {
+		note(&listed[i])
+	}
+	for _, entry := range logged {
+		if note(&entry) {
+			x := erasureIn(&entry)
+			x.Sessions, _ = decodeSessions(entry.Sessions) // which reading the log has checked
+			lost = append(lost, x)
+		}
+	}
+	return lost
+}
+
+func identitiesOf(erasures []Erasure) map[identity]bool {
+	all := map[identity]bool{}
+	for i := range erasures {
+		all[erasures[i].identity()] = true
+	}
+	return all
 }
 
 // all returns the list as a node would log it.

@@ -10,21 +10,18 @@ import (
 	"io"
 	"log/slog"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/freezeframe/internal/cluster/fanout"
 	"example.com/freezeframe/internal/cluster/shard/eraser"
-	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/cluster/shard/tombstone"
 	"example.com/freezeframe/internal/lib/cborenc"
-	"example.com/freezeframe/internal/lib/sleep"
 )
 
 const (
 	// repeatsAtOnce lets the repeats share the shards' fsyncs.
-	repeatsAtOnce = 16
-	// repeatWithin bounds one try. The longest is a name's in some thousand rooms.
-	repeatWithin = time.Minute
+	repeatsAtOnce = 64
 	// listedAtOnce keeps a command of the list under 1 MB.
 	listedAtOnce = 200
 )
@@ -64,7 +61,7 @@ func (e *Eraser) Repeat(ctx context.Context, encoded []byte) error {
 	if err != nil {
 		return fmt.Errorf("the erasures to repeat are damaged: %w", err)
 	}
-	if err := e.repeatAll(ctx, &owed); err != nil {
+	if err := e.repeatAll(ctx, &owed, new(steps)); err != nil {
 		return err
 	}
 	if err := e.relist(ctx, owed.Erasures); err != nil {
@@ -74,13 +71,13 @@ func (e *Eraser) Repeat(ctx context.Context, encoded []byte) error {
 	return nil
 }
 
-func (e *Eraser) repeatAll(ctx context.Context, owed *Owed) error {
+func (e *Eraser) repeatAll(ctx context.Context, owed *Owed, done *steps) error {
 	var group errgroup.Group
 	group.SetLimit(repeatsAtOnce)
 	for _, inOrder := range bySubject(owed.Erasures) {
 		group.Go(func() error {
 			for _, erasure := range inOrder {
-				if err := insist(ctx, func(ctx context.Context) error { return e.repeat(ctx, erasure, owed.UndoneBefore) }); err != nil {
+				if err := e.repeat(ctx, erasure, owed.UndoneBefore, done); err != nil {
 					return err
 				}
 			}
@@ -95,6 +92,7 @@ func (e *Eraser) relist(ctx context.Context, erasures []Erasure) error {
 		if err := insist(ctx, func(ctx context.Context) error { return e.List.add(ctx, some) }); err != nil {
 			return err
 		}
+		fanout.NoteErasureGain(ctx)
 	}
 	return nil
 }
@@ -109,29 +107,18 @@ func bySubject(erasures []Erasure) map[eraser.Hash][]Erasure {
 	return subjects
 }
 
-// insist tries again while the cluster is busy or partly away, so that a passing fault does not start the whole Repeat over.
-func insist(ctx context.Context, step func(context.Context) error) error {
-	for tries := 1; ; tries++ {
-		attempt, cancel := context.WithTimeout(ctx, repeatWithin)
-		err := step(attempt)
-		cancel()
-		if err == nil || foundNothing(err) {
-			return nil
-		}
-		if tries%quietTries == 0 {
-			slog.Warn("cannot repeat an erasure yet; the restored cluster serves once it has", "error", err)
-		}
-		passing := apierr.Is(err, apierr.Unavailable) || apierr.Is(err, apierr.Overloaded)
-		if !passing || !sleep.For(ctx, retryAfter) {
+// repeat buries an erasure's sessions, a command at a time, and then makes it again.
+func (e *Eraser) repeat(ctx context.Context, x Erasure, undoneBefore int64, done *steps) error {
+	some := x
+	for some.Sessions = range tombstone.InParts(tombstone.InBuryingOrder(x.Sessions), fanout.BuriedAtOnce) {
+		if err := done.once(ctx, pieceOf(&some), func(ctx context.Context) error { return e.Rooms.BuryAgain(ctx, some.Sessions, x.At) }); err != nil {
 			return err
 		}
 	}
+	return done.once(ctx, piece{identity: x.identity()}, func(ctx context.Context) error { return e.eraseAgain(ctx, x, undoneBefore) })
 }
 
-func (e *Eraser) repeat(ctx context.Context, x Erasure, undoneBefore int64) error {
-	if err := e.Rooms.BuryAgain(ctx, x.Sessions, x.At); err != nil {
-		return err
-	}
+func (e *Eraser) eraseAgain(ctx context.Context, x Erasure, undoneBefore int64) error {
 	inRoom, ofName := x.Hashes.Room != eraser.Hash{}, x.Hashes.Participant != eraser.Hash{}
 	if !x.HasIDs() {
 		found, err := e.Rooms.Identify(ctx, x.Hashes, x.At)

@@ -1,6 +1,8 @@
 package erasure
 
 import (
+	"cmp"
+	"encoding/base64"
 	"log/slog"
 	"slices"
 
@@ -12,6 +14,30 @@ type Statements struct {
 	Erased []audit.Entry `json:"erased"`
 	// Marks has each node's first one for each set of members.
 	Marks []audit.Entry `json:"marks"`
+	Run   Run           `json:"run,omitzero"`
+}
+
+const (
+	// A part has about partBytes, unless one erasure has more. It has mostPartBytes at most, which a request can take.
+	partBytes, mostPartBytes = 4 << 20, 24 << 20
+	// entryBytes is more than an entry takes beside its sessions and ids.
+	entryBytes = 600
+)
+
+// Parts cuts the statements into those of one or more requests. Each has all the marks.
+func (s *Statements) Parts() []*Statements {
+	// Together, an erasure's entries have its ids and all its sessions.
+	erased := slices.SortedStableFunc(slices.Values(s.Erased), func(a, b audit.Entry) int { return cmp.Compare(a.From, b.From) })
+	parts, size := []*Statements{{Marks: s.Marks}}, 0
+	for i, e := range erased {
+		if size > mostPartBytes || size > partBytes && e.From != erased[i-1].From {
+			parts, size = append(parts, &Statements{Marks: s.Marks}), 0
+		}
+		last := parts[len(parts)-1]
+		last.Erased = append(last.Erased, e)
+		size += entryBytes + len(e.Room) + len(e.Participant) + base64.StdEncoding.EncodedLen(len(e.Sessions))
+	}
+	return parts
 }
 
 // ReadStatements reads audit logs, and the files that they were rotated into.

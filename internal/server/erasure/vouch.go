@@ -96,10 +96,11 @@ type Vouches struct {
 	// withheld is read for every question and registration, so it takes no lock.
 	withheld atomic.Pointer[[]uint32]
 
-	mu      sync.Mutex
-	duties  []*duty
-	began   time.Time
-	failure error
+	mu     sync.Mutex
+	duties []*duty
+	began  time.Time
+	// failure is that of the vouches' own work.
+	failure, recheckFailure error
 }
 
 // OpenVouches reads the file at a path, if there is one.
@@ -267,28 +268,6 @@ func (v *Vouches) repeatOwnLog(ctx context.Context, m *Mender, owed []duty) erro
 	return v.update(owed, func(d *duty) { d.Repeated, d.Witness = true, len(own.marksBefore(members.Cluster, d.At)) > 0 })
 }
 
-// SettleVouches repeats the erasures in the logs that an operator has collected. With none, it takes their word that those are lost.
-// Only a node can do that.
-func (e *Eraser) SettleVouches(ctx context.Context, logs *Statements) error {
-	open := e.Vouches.where((*duty).open)
-	if logs != nil {
-		members, _ := e.List.Map()
-		earliest := e.Now().UnixMilli()
-		for _, d := range open {
-			earliest = min(earliest, d.At)
-		}
-		if err := checkMajority(logs.marksBefore(members.Cluster, earliest)); err != nil {
-			return apierr.New(apierr.Conflict, "%v. A log counts only if it reaches back to before the vouch. If they are lost for good, give --no-erasures", err)
-		}
-		// With no vouch open, the operator is mending a mistaken one, which may have rolled back any shard.
-		owesList := len(open) == 0 || slices.ContainsFunc(open, func(d duty) bool { return !d.Repeated })
-		if err := e.Redo(ctx, logs, owesList); err != nil {
-			return err
-		}
-	}
-	return e.Vouches.update(open, func(d *duty) { d.Settled = true })
-}
-
 // Withheld says why a shard may neither be read nor take registrations, if that is so.
 func (v *Vouches) Withheld(shard uint32) error {
 	if !slices.Contains(*v.withheld.Load(), shard) {
@@ -324,5 +303,5 @@ func (v *Vouches) Failure() error {
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return v.failure
+	return errors.Join(v.failure, v.recheckFailure)
 }

@@ -20,6 +20,7 @@ const (
 // Eraser makes erasures, and has the nodes log them. See erasure.Eraser.
 type Eraser interface {
 	Erase(ctx context.Context, r erasure.Request) (erasure.Erasure, error)
+	RepeatPart(ctx context.Context, part *erasure.Statements) error
 	SettleVouches(ctx context.Context, logs *erasure.Statements) error
 }
 

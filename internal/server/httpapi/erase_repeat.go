@@ -12,6 +12,7 @@ import (
 func (s *Server) repeatErasures(w http.ResponseWriter, c *call) error {
 	var body struct {
 		Logs       *erasure.Statements `json:"logs"`
+		Part       *erasure.Statements `json:"part"`
 		NoErasures bool                `json:"no_erasures"`
 	}
 	release, err := s.rosters.decode(c.Request, maxBodyBytes, &body)
@@ -19,15 +20,20 @@ func (s *Server) repeatErasures(w http.ResponseWriter, c *call) error {
 	if err != nil {
 		return err
 	}
-	if hasLogs := body.Logs != nil; hasLogs == body.NoErasures {
-		return apierr.New(apierr.Invalid, "give either logs or no_erasures")
+	if hasLogs, hasPart := body.Logs != nil, body.Part != nil; hasLogs && hasPart || (hasLogs || hasPart) == body.NoErasures {
+		return apierr.New(apierr.Invalid, "give one of logs, part and no_erasures")
 	}
 	if body.NoErasures {
 		c.subject.Detail = "no_erasures"
 	}
 	ctx, cancel := context.WithTimeout(c.Context(), erasePersonWait)
 	defer cancel()
-	if err := s.Eraser.SettleVouches(ctx, body.Logs); err != nil {
+	if body.Part != nil {
+		err = s.Eraser.RepeatPart(ctx, body.Part)
+	} else {
+		err = s.Eraser.SettleVouches(ctx, body.Logs)
+	}
+	if err != nil {
 		return err
 	}
 	return writeJSON(w, map[string]bool{"done": true})

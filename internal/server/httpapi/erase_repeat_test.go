@@ -9,3 +9,7 @@ import (
 func (f *fake) SettleVouches(context.Context, *erasure.Statements) error {
 	return f.note("settle vouches")
 }
+
+func (f *fake) RepeatPart(context.Context, *erasure.Statements) error {
+	return f.note("repeat a part")
+}

@@ -23,7 +23,7 @@ func (n *Node) newEraser(config *Config) *erasure.Eraser {
 		_, err := rpc.Ask[struct{}](ctx, n.Peers, node, methodLogErasures, news)
 		return err
 	}
-	return &erasure.Eraser{Rooms: n.Router.Erasures, List: &erasure.List{Numbers: n.Router.Erasures, Map: n.Route.Map, Tell: tell}, Vouches: n.vouches, Now: config.Now}
+	return &erasure.Eraser{Rooms: n.Router.Erasures, List: &erasure.List{Numbers: n.Router.Erasures, Map: n.Route.Map, Tell: tell}, Vouches: n.vouches, Unfinished: new(erasure.LastRun), Now: config.Now}
 }
 
 // logErasures keeps the node's audit log up with the cluster's erasures, and after a vouch the cluster with the log's, until ctx ends.

@@ -39,6 +39,8 @@ type Erase struct {
 	End bool `cbor:",omitempty"`
 	// Sessions, if set, are the Erased of a further lane's result. The command then only leaves their tombstones at the home.
 	Sessions []ErasedSession `cbor:",omitempty"`
+	// Listed, if set, makes the command only a note for the home. It needs cluster version 8.
+	Listed *Listed `cbor:",omitempty"`
 	// Now is the proposer's time, as the shard's own is behind by a tick or by an outage.
 	Now int64 `cbor:",omitempty"`
 	// Repeats is the time of an erasure that a restore has undone. What came after it stays.
@@ -47,6 +49,16 @@ type Erase struct {
 	// HomeShard, for a further lane, is that of the room's first. The anonymous marks of the room's votes are joined by it.
 	HomeShard uint32 `cbor:",omitempty"`
 }
+
+// Listed says how far the cluster's list of erasures has the sessions of the room that was removed at a time.
+type Listed struct {
+	ErasedAt int64
+	// Next is the key of the first tombstone that it lacks.
+	Next []byte
+}
+
+// IsLast reports whether it has them all.
+func (l *Listed) IsLast() bool { return len(l.Next) == 0 }
 
 // ErasedSession names a session that an erasure has met, by hashes alone. Package tombstone makes and reads it.
 type ErasedSession struct {

@@ -82,6 +82,8 @@ func (e Eraser) Erase(c *command.Erase, l *Lane) (result command.Result, _ error
 	switch {
 	case len(c.Sessions) > 0:
 		return result, e.Bury(c.Sessions, max(c.Now, e.Tombstones.Now))
+	case c.Listed != nil:
+		return result, e.Tombstones.NoteListed(c.Lane.Room, c.Listed)
 	case l == nil:
 		return e.eraseAbsent(c)
 	case c.End:
@@ -173,7 +175,7 @@ func (e Eraser) eraseLane(c *command.Erase, l *Lane, at int64) (result command.R
 	}
 	e.PurgeSoon()
 	if place.Home {
-		err = errors.Join(e.Tombstones.BuryRoom(c.Lane.Room, at), e.buryAtHome(c, &result), e.Tombstones.Bequeath(place, at, l.LatestJoin))
+		err = errors.Join(e.Tombstones.BuryRoom(c.Lane.Room, at), e.buryAtHome(c, &result), e.Tombstones.OpenListing(c.Lane.Room, at), e.Tombstones.Bequeath(place, at, l.LatestJoin))
 	} else {
 		err = e.Tombstones.BuryLane(place.Key, max(c.Now, c.Repeats))
 	}

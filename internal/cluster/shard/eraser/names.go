@@ -19,8 +19,9 @@ func (e Eraser) eraseName(c *command.Erase, l *Lane, at int64) (result command.R
 	secondCopy := !place.Home && c.Repeats == 0 && at != 0 && before == at
 	l.Change(func() {
 		result.Room, result.ErasedAt, result.Joining = l.Room(), at, l.Joining()
+		concerned := toUnname(c, l)
 		if !secondCopy {
-			l.BlankNames(toUnname(c, l))
+			l.BlankNames(concerned)
 		}
 		if c.Begin {
 			l.Unended = e.Tombstones.With(l.Unended, tombstone.NameKey(c.Participant), at)
@@ -28,7 +29,9 @@ func (e Eraser) eraseName(c *command.Erase, l *Lane, at int64) (result command.R
 		roster := l.Sessions.Roster()
 		for _, slot := range roster.Of(c.Participant) {
 			result.Quoted = true
-			if roster.Session(slot).Name == "" {
+			// A later session may have come without a name. A tombstone would make it pass for one that the erasure has met.
+			_, met := slices.BinarySearch(concerned, slot)
+			if roster.Session(slot).Name == "" && (met || e.Tombstones.BeforeRelease6) {
 				result.Erased = append(result.Erased, l.describe(c.Lane.Room, slot, at))
 			}
 		}
@@ -63,7 +66,24 @@ func (e Eraser) endName(c *command.Erase, home *Lane) error {
 		}
 	})
 	e.PurgeSoon()
-	return e.removeQuotes(home)
+	if c.Repeats == 0 || e.Tombstones.BeforeRelease6 || !home.Age.ListsQuotes {
+		return e.removeQuotes(home)
+	}
+	cameBack, err := e.mayHaveComeBack(c, home)
+	if cameBack || err != nil {
+		return errors.Join(err, e.removeQuotes(home))
+	}
+	home.Change(func() { home.NamesErased++ })
+	return e.Notes.RemoveNamedBy(home.ID, c.Repeats)
+}
+
+// mayHaveComeBack reports whether notes from after the erasure that a command repeats can have the name.
+// They can only if some note has it, and the room has had a session of theirs from before the erasure.
+func (e Eraser) mayHaveComeBack(c *command.Erase, home *Lane) (bool, error) {
+	quotedFrom, err := e.Notes.QuotedFrom(c.Participant, home.ID)
+	met, unread := e.Tombstones.SessionsOf(c.Lane.Room, c.Participant)
+	older := slices.ContainsFunc(met, func(s command.ErasedSession) bool { return s.Since <= c.Repeats })
+	return quotedFrom != 0 && (older || quotedFrom <= c.Repeats), errors.Join(err, unread)
 }
 
 // removeQuotes removes the notes that may quote a name, and outdates those that are on their way.

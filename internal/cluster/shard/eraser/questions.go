@@ -17,6 +17,12 @@ type HashedRoom struct {
 	By   int64
 }
 
+// UnlistedQuestion is the arguments of tombstone.Set.Unlisted.
+type UnlistedQuestion struct {
+	Room  string
+	After *command.Listed
+}
+
 // Standing is what an erasure needs to know of a room, also of one that is hidden or gone.
 type Standing struct {
 	// Now is the shard's log time.

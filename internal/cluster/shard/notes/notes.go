@@ -96,6 +96,21 @@ func (s Store) RemoveNamed(home uint64) error {
 	return err
 }
 
+// RemoveNamedBy is RemoveNamed for the notes that were stored by a time.
+func (s Store) RemoveNamedBy(home uint64, by int64) error {
+	owner := table.Key(notePrefix, home)
+	s.Table.Lock()
+	defer s.Table.Unlock()
+	keys, err := s.expiredNotes(owner, "", by+1)
+	for _, key := range keys {
+		if !strings.HasSuffix(key, command.Nameless) {
+			s.Table.Delete(owner + key)
+			s.Table.Delete(owner + datePrefix + key)
+		}
+	}
+	return err
+}
+
 // Expire removes a room's notes that are older than the retention, and reports whether there were any.
 func (s Store) Expire(home uint64) (removed bool, err error) {
 	owner := table.Key(notePrefix, home)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"iter"
 	"slices"
+	"sort"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/report"
@@ -41,6 +42,7 @@ func AreFingerprints(sessions []command.ErasedSession) bool {
 }
 
 func unpack(packed []byte) (all []fingerprint) {
+	all = make([]fingerprint, 0, len(packed)/fingerprintBytes)
 	for one := range slices.Chunk(packed, fingerprintBytes) {
 		all = append(all, fingerprint(one))
 	}
@@ -119,19 +121,36 @@ func (f *Fingerprints) Index(room string) func(*report.Session) bool {
 
 // A shard keeps a room's fingerprints in up to 256 crowds, each under the room's hash and their first byte.
 
-func (s Set) buryFingerprints(e *command.ErasedSession, at int64) error {
-	groups := map[byte][]fingerprint{}
-	for _, f := range unpack(e.Hash[partBytes:]) {
-		groups[f[0]] = append(groups[f[0]], f)
+// buryFingerprints rewrites each crowd once, however many of the entries add to it.
+func (s Set) buryFingerprints(entries []command.ErasedSession, at int64) error {
+	type group struct {
+		added []fingerprint
+		since int64
 	}
-	for first, group := range groups {
-		key := string(e.Hash[:partBytes]) + string([]byte{first})
+	groups := map[string]*group{}
+	for i := range entries {
+		e := &entries[i]
+		if !hasFingerprints(e) {
+			continue
+		}
+		key := slices.Clone(e.Hash[:partBytes+1])
+		for _, f := range unpack(e.Hash[partBytes:]) {
+			key[partBytes] = f[0]
+			g := groups[string(key)]
+			if g == nil {
+				g = new(group)
+				groups[string(key)] = g
+			}
+			g.added, g.since = append(g.added, f), max(g.since, e.Since)
+		}
+	}
+	for key, g := range groups {
 		t, err := s.crowd(key)
 		if err != nil {
 			return err
 		}
-		t.At, t.Since = max(t.At, at), max(t.Since, e.Since)
-		t.Fingerprints = pack(nil, inOrder(append(group, unpack(t.Fingerprints)...)))
+		t.At, t.Since = max(t.At, at), max(t.Since, g.since)
+		t.Fingerprints = pack(nil, inOrder(append(unpack(t.Fingerprints), g.added...)))
 		s.Table.Put(crowdPrefix+key, t)
 	}
 	return nil
@@ -141,7 +160,22 @@ func (s Set) buryFingerprints(e *command.ErasedSession, at int64) error {
 func (s Set) hadFingerprint(room string, session *report.Session, by int64) (bool, error) {
 	f := fingerprintOf(sessionHash(room, session), session.JoinedAt)
 	t, err := s.crowd(roomHash(room) + string(f[:1]))
-	return t.Since <= by && slices.Contains(unpack(t.Fingerprints), f), err
+	_, found := sort.Find(len(t.Fingerprints)/fingerprintBytes, func(i int) int { return f.compare(fingerprint(t.Fingerprints[i*fingerprintBytes:])) })
+	return t.Since <= by && found, err
+}
+
+// InBuryingOrder returns one erasure's entries with their fingerprints in order. The pages in which those were listed each
+// touch all of the room's crowds, so burying them as they come would rewrite every crowd for every page.
+func InBuryingOrder(entries []command.ErasedSession) (ordered []command.ErasedSession) {
+	var printed Fingerprints
+	for _, e := range entries {
+		if hasFingerprints(&e) {
+			printed.add(e)
+		} else {
+			ordered = append(ordered, e)
+		}
+	}
+	return append(ordered, printed.Entries()...)
 }
 
 // Bytes is about what some entries take, encoded.

@@ -56,7 +56,7 @@ func TestTheTombstonesOfClusterVersion5StillHold(t *testing.T) {
 			case "tombstone":
 				stored.Put("X"+string(sum("lane")), map[string]any{"At": 3000, "Names": names})
 			case "head":
-				r.Older, r.Lane = names, &Living{Since: 4000, Has: func(*report.Session) (bool, error) { return false, nil }}
+				r.Older, r.Lane = names, &Living{Since: 4000, Find: func(*report.Session) (Stored, error) { return Stored{}, nil }}
 			default:
 				if err := set.Bequeath(&Place{Room: "weekly", Home: true, Key: "lane", Older: names}, 2000, 0); err != nil {
 					t.Fatal(err)

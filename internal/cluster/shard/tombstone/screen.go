@@ -26,8 +26,8 @@ type Living struct {
 	Since int64
 	// Erasing says that the lane is about to be removed.
 	Erasing bool
-	// Has reports whether the room of a home lane has a session of that id.
-	Has func(*report.Session) (bool, error)
+	// Find looks a session up by its id.
+	Find func(*report.Session) (Stored, error)
 }
 
 // Screening is what becomes of a Registration.
@@ -55,11 +55,15 @@ func (s Set) Screen(r *Registration) (found Screening, _ error) {
 	if r.Lane == nil || r.Proposed < r.Lane.Since {
 		latest = known.room
 	}
+	s.noteReload(r, &known)
 	known.onlyClosed = r.voidedBefore(&known)
 	found.Gone = known.gone || s.ByTimeAlone && known.onlyClosed
 	for i := range r.Sessions {
 		session := &r.Sessions[i]
 		f, err := s.judge(r, &known, session)
+		if err == nil && f.erasedAt != 0 && !f.void && r.Lane != nil && !s.BeforeRelease6 {
+			f, err = s.judgeStored(r, &known, session, f)
+		}
 		if err != nil {
 			return found, err
 		}
@@ -136,8 +140,8 @@ func (s Set) ofErasedRoom(r *Registration, known *erasures, session *report.Sess
 	if r.Lane == nil {
 		return at, true, nil
 	}
-	loaded, err := r.Lane.Has(session)
-	return at, !loaded, err
+	loaded, err := r.Lane.Find(session)
+	return at, !loaded.Known, err
 }
 
 // renewsErased reports whether a session had not ended when its room was erased, or may be one of such a crowd.

@@ -80,7 +80,7 @@ func (s Set) buryAll(sessions []command.ErasedSession, t session) error {
 			return err
 		}
 	}
-	return nil
+	return s.buryFingerprints(sessions, t.At)
 }
 
 func (s Set) buryOne(one *command.ErasedSession, t session) error {
@@ -88,7 +88,7 @@ func (s Set) buryOne(one *command.ErasedSession, t session) error {
 		return s.buryCrowd(one, t.At)
 	}
 	if hasFingerprints(one) {
-		return s.buryFingerprints(one, t.At)
+		return nil // they are buried together
 	}
 	t.Since, t.Open = one.Since, one.Open
 	err := s.burySession(sessionKey(string(one.Hash), 0), t)

@@ -30,6 +30,10 @@ import (
 const (
 	// roomPrefix holds when a room of that id was last erased.
 	roomPrefix = "x"
+	// unloadedSuffix, after such a key, holds the same time until the room is loaded again.
+	unloadedSuffix = "u"
+	// listingPrefix holds a room id's listing.
+	listingPrefix = "L"
 	// namePrefix, a Place's scope and a participant hold when the name was last erased there. Without the participant, when any was.
 	namePrefix = "N"
 	// sessionPrefix holds a session.
@@ -80,6 +84,8 @@ type Set struct {
 	// LoadsUnasked is for the log of release 4.0.0, which voided only a session that gave a left_at. It stored any other, and
 	// took the name unless the session had ended by the erasure.
 	LoadsUnasked bool
+	// BeforeRelease6 is for the log of an earlier release, which kept no listing, and judged a stored session as it did any other.
+	BeforeRelease6 bool
 }
 
 func (s Set) read(key string) (at int64, _ error) {
@@ -122,7 +128,11 @@ func (s Set) RoomErasedAt(room string) (int64, error) { return s.read(roomPrefix
 
 // BuryRoom notes the erasure of a room.
 func (s Set) BuryRoom(room string, at int64) error {
-	return errors.Join(s.raise(roomPrefix+Hash(room), at), s.raise(latestKey, at))
+	err := errors.Join(s.raise(roomPrefix+Hash(room), at), s.raise(latestKey, at))
+	if err != nil || s.BeforeRelease6 {
+		return err
+	}
+	return s.raise(unloadedKey(room), at)
 }
 
 // BuryEverywhere notes an erasure that every shard is told of: that of the participant with a Hash in every room, or one InRoom.
@@ -158,7 +168,8 @@ func Expired(scan Scan, horizon int64) ([]string, error) {
 	names, namesErr := ExpiredUnder(scan, namePrefix, horizon, asIs)
 	sessions, sessionsErr := ExpiredUnder(scan, sessionPrefix, horizon, func(t session) int64 { return t.At })
 	crowds, crowdsErr := ExpiredUnder(scan, crowdPrefix, horizon, func(t crowd) int64 { return t.At })
-	return slices.Concat(rooms, people, lanes, names, sessions, crowds), errors.Join(roomsErr, peopleErr, lanesErr, namesErr, sessionsErr, crowdsErr)
+	listings, listingsErr := ExpiredUnder(scan, listingPrefix, horizon, func(l listing) int64 { return l.At })
+	return slices.Concat(rooms, people, lanes, names, sessions, crowds, listings), errors.Join(roomsErr, peopleErr, lanesErr, namesErr, sessionsErr, crowdsErr, listingsErr)
 }
 
 // ExpiredUnder is Expired for any dated values under a prefix.
