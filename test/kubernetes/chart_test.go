@@ -221,12 +221,29 @@ func TestNodesAreAddedAndRemovedWithoutARoll(t *testing.T) {
 	before := k.sh(others)
 	k.sh(set + "nodes.replicas=4 --wait")
 	k.wantOutput("! "+set+"nodes.replicas=3", "freezeframe-node-3 is still a member")
+	keepTheFourthNode(k)
 	k.awaitOutput("freezeframe member remove "+k.address("freezeframe-node-3", "7700")+access+" && echo removed", "removed\n$")
 	k.sh("kubectl wait --timeout 5m --for jsonpath={.status.readyReplicas}=3 statefulset/freezeframe-node\n" + set + "nodes.replicas=3 --wait")
 	if now := k.sh(others); now != before {
 		t.Errorf("the other nodes were\n%s\nand are\n%s", before, now)
 	}
 	k.wantTheVerdict("https")
+}
+
+// keepTheFourthNode lowers the replicas in each way that passes the chart's templates by.
+func keepTheFourthNode(k *kubelet) {
+	const fourth = "kubectl get pod freezeframe-node-3 -o custom-columns=:.metadata.uid,:.metadata.deletionTimestamp"
+	before := k.sh(fourth)
+	rendered := "helm get values freezeframe -o yaml | helm template" + chart + "-f - --set nodes.replicas=3 -s templates/nodes.yaml"
+	for _, shrink := range []string{"helm rollback freezeframe 2", rendered + " | kubectl apply --server-side --force-conflicts --field-manager helm -f -"} {
+		k.wantOutput("! ( "+shrink+" )", "still members.*Keep nodes.replicas at 4")
+	}
+	k.sh("kubectl scale statefulset/freezeframe-node --replicas 3")
+	k.awaitOutput("kubectl get events --field-selector reason=FailedDelete", "freezeframe-node-3 is still a member")
+	if now := k.sh(fourth); now != before {
+		k.Fatalf("the fourth node was\n%s\nand is\n%s", before, now)
+	}
+	k.sh(set + "nodes.replicas=4 --force-conflicts --wait")
 }
 
 // A change would replace the stuck node, and then stop the next while the first is still down.

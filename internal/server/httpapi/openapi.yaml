@@ -1007,6 +1007,13 @@ paths:
                   properties:
                     erased: {type: array, description: Those with the action `erased`., items: {type: object}}
                     marks: {type: array, description: Those with the action `erasures_logged`., items: {type: object}}
+                    run:
+                      type: object
+                      description: Ties several requests together.
+                      properties:
+                        id: {type: string, description: The same in all of them.}
+                        began_ms_ago: {type: integer, description: 'The time since the first `part` was sent. If a vouch has come since then, the request gets 409.'}
+                part: {type: object, description: 'As `logs`, and in its place, for all but the last part of logs that are too long for one request. The cluster does not serve again until it gets `logs`.'}
                 no_erasures: {type: boolean, description: 'In place of `logs`, says that they are lost. Whatever the vouch has brought back is then served.'}
       responses:
         "200": {$ref: "#/components/responses/Done"}
@@ -1072,6 +1079,7 @@ components:
                   candidates: {$ref: "#/components/schemas/Candidates"}
                   suggestions: {$ref: "#/components/schemas/Candidates"}
                   room: {type: string, description: Set if a free-text ticket is no more than this room's id.}
+                  unfinished: {type: boolean, description: "Set with a 503 if a long erasure has got further. The same request goes on from there."}
                   provisional: {type: boolean, description: "Set if a question back may change, as reports on a time that the ticket may mean can still come."}
                   choices:
                     type: array

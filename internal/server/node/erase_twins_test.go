@@ -79,8 +79,8 @@ func afterACrowdsErasure(t *testing.T, sessions ...report.Session) *cluster {
 	}
 	source.send("large", sessions...)
 	logged := source.eraseAndLog("large", "")
+	logged.Sessions = tombstone.Crowd(must(source.nodes[0].Router.Erasures.ErasedSessions(source.ctx, "large", "")))
 	source.down()
-	logged.Sessions = tombstone.Crowd(logged.Sessions)
 	return restore(t, backup, (&erasure.Owed{Erasures: []erasure.Erasure{logged}}).Encode(), 1, node.Config{})
 }
 
