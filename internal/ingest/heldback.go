@@ -81,7 +81,7 @@ func (h *heldBack) add(run *Run, size int) {
 			return
 		}
 	}
-	h.runs = append(h.runs, sizedRun{Run{run.Layout, slices.Clone(run.Rows), run.Count, slices.Clone(run.Dropped)}, size})
+	h.runs = append(h.runs, sizedRun{Run{Layout: run.Layout, Rows: slices.Clone(run.Rows), Count: run.Count, Dropped: slices.Clone(run.Dropped)}, size})
 }
 
 // takeHeldBack ends the stream's wait, and returns what it held.

@@ -81,11 +81,11 @@ func toRun(list []report.Report) ingest.Run {
 	if err != nil {
 		panic(err)
 	}
-	run := ingest.Run{Layout: layout, Count: len(list)}
+	run := ingest.Run{Layout: layout}
 	var row report.Row
 	for i := range list {
 		row.Set(&list[i])
-		run.Rows = command.AppendRow(run.Rows, row.Append(nil))
+		run.Add(row.Append(nil), &row.Head)
 	}
 	return run
 }

@@ -32,7 +32,7 @@ type Post struct {
 }
 
 type posted struct {
-	seq        int64
+	seq, page  int64
 	layout     *Layout
 	start, end int // in rows
 }
@@ -75,7 +75,7 @@ func (p *Post) Add(r *report.Report) error {
 	p.scratch = p.row.Append(p.scratch[:0])
 	start := len(p.rows)
 	p.rows = command.AppendRow(p.rows, p.scratch)
-	p.reports = append(p.reports, posted{r.Seq, layout, start, len(p.rows)})
+	p.reports = append(p.reports, posted{r.Seq, pageOf(&p.row.Head), layout, start, len(p.rows)})
 	return nil
 }
 
@@ -118,7 +118,8 @@ func (p *Post) order() (repeated int) {
 		}
 		ordered = append(ordered, p.rows[r.start:r.end]...)
 		run := &p.runs[len(p.runs)-1]
-		run.Rows, run.Count = ordered[start:], run.Count+1
+		run.Rows = ordered[start:]
+		run.count(r.page)
 	}
 	p.scratch = ordered
 	return len(p.reports) - len(distinct)

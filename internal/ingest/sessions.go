@@ -54,6 +54,7 @@ type allowance struct {
 	sender    bool   // it has reported a sent track
 	delivered bool   // its shard has accepted a part from this gateway
 	layout    uint64 // the hash of the last layout sent
+	reach     reach
 	names     naming
 }
 
@@ -107,7 +108,7 @@ func (s *sessions) sweep(ctx context.Context, started time.Time) {
 		case now := <-tick:
 			s.mu.Lock()
 			maps.DeleteFunc(s.all, func(_ command.Address, a *allowance) bool {
-				return a.streams.Load() == 0 && now.Sub(started)-time.Duration(max(a.fullAt.Load(), a.names.fullAt.Load())) > sweepEvery
+				return a.streams.Load() == 0 && now.Sub(started)-time.Duration(max(a.fullAt.Load(), a.names.fullAt.Load(), a.reach.fullAt.Load())) > sweepEvery
 			})
 			s.mu.Unlock()
 		}

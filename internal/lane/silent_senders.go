@@ -1,6 +1,8 @@
 package lane
 
 import (
+	"slices"
+
 	"example.com/freezeframe/internal/diagnosis/relaysign"
 	"example.com/freezeframe/internal/diagnosis/stat"
 	"example.com/freezeframe/internal/lane/clock"
@@ -14,21 +16,42 @@ const searchedSeats = 256
 // noteVanished has the time of a report judged if a sender fell silent in it. Most who do have only switched off, and judging
 // all those times would cost about as much as saving them. So it passes over a sender whose latest report, of about that time, says so.
 // A word that is still on its way only makes it note more, so the order of the reports changes no incident.
-func (l *Lane) noteVanished(slot uint32, layout *report.Layout, stamp *clock.Stamp, row *report.Row) {
+func (l *Lane) noteVanished(slot uint32, layout *report.Layout, stamp *clock.Stamp, scratch *Scratch) {
+	clear(scratch.senders)
 	saidOff := func(t *report.Received) bool {
 		if !stamp.Anchored || l.activeSessions() > searchedSeats {
 			return false
 		}
-		for seat := range l.sessions {
-			s := &l.sessions[seat]
-			if s.steady && s.heard >= l.time.Overdue && s.form != nil && relaysign.SaysOff(s.form.outline, t.Track) &&
-				stat.Distance(s.ledger.Tip.End, stamp.Own.End) <= relaysign.SaidOffMs && l.roster.Participant(l.numberOf(uint32(seat))) == t.From {
-				return true
+		layouts, known := scratch.senders[t.From]
+		if !known {
+			layouts = l.latestLayoutsOf(t.From, stamp)
+			if scratch.senders == nil {
+				scratch.senders = map[string][]*report.Layout{}
 			}
+			scratch.senders[t.From] = layouts
 		}
-		return false
+		return slices.ContainsFunc(layouts, func(sent *report.Layout) bool { return scratch.mutes.saysOff(sent, t.Track) })
 	}
-	if relaysign.Vanished(layout, row, saidOff) {
+	if relaysign.Vanished(layout, &scratch.row, saidOff) {
 		l.voter.NoteVanished(stamp, votes.Reporter{Slot: slot, Seated: l.activeSessions()})
 	}
+}
+
+// latestLayoutsOf returns those of a participant's sessions whose latest report is of about a stamp's time.
+func (l *Lane) latestLayoutsOf(participant string, stamp *clock.Stamp) (layouts []*report.Layout) {
+	for _, number := range l.roster.Of(participant) {
+		seat, seated := number, int(number) < len(l.sessions)
+		if !l.Lean() {
+			seat, seated = l.seats.of(number)
+		}
+		if !seated {
+			continue
+		}
+		s := &l.sessions[seat]
+		reports := s.steady && s.heard >= l.time.Overdue && s.form != nil
+		if reports && stat.Distance(s.ledger.Tip.End, stamp.Own.End) <= relaysign.SaidOffMs {
+			layouts = append(layouts, s.form.outline)
+		}
+	}
+	return layouts
 }

@@ -19,25 +19,33 @@ func Vanished(layout *report.Layout, row *report.Row, off func(*report.Received)
 		return false
 	}
 	tracks := layout.Shape.Received
+	var heard map[string]bool
 	for i := range tracks {
 		t := &tracks[i]
 		if t.Kind == report.Screen || t.EverPaused() || !symptom.Watched(t, row.Hidden.On()) || !dark(t, row) {
 			continue
 		}
-		if allDark(tracks, t.From, row) && (off == nil || !off(t)) {
+		if heard == nil {
+			heard = make(map[string]bool, usualSenders)
+			noteHeard(heard, tracks, row)
+		}
+		if !heard[t.From] && (off == nil || !off(t)) {
 			return true
 		}
 	}
 	return false
 }
 
-func allDark(tracks []report.Received, from string, row *report.Row) bool {
+// usualSenders fit a map that needs no allocation.
+const usualSenders = 8
+
+// noteHeard finds the senders of whom anything came.
+func noteHeard(heard map[string]bool, tracks []report.Received, row *report.Row) {
 	for i := range tracks {
-		if t := &tracks[i]; t.From == from && symptom.Watched(t, row.Hidden.On()) && !dark(t, row) {
-			return false
+		if t := &tracks[i]; symptom.Watched(t, row.Hidden.On()) && !dark(t, row) {
+			heard[t.From] = true
 		}
 	}
-	return true
 }
 
 func dark(t *report.Received, row *report.Row) bool {

@@ -31,6 +31,9 @@ func (b *Book) noteChange(source Source, span clock.Span) {
 	defer b.mu.Unlock()
 	b.serial++
 	place := placeOf(source, span)
+	if _, noted := b.changes[place]; !noted {
+		b.grown += changeBytes
+	}
 	b.changes[place] = Change{Source: source, Span: b.changes[place].Span.Cover(span), Serial: b.serial}
 }
 

@@ -63,10 +63,12 @@ func (v Voter) Mark(c *Cursor, who Tagged, second int64, flags cohort.Flags) {
 
 // flushMarks runs under mu.
 func (b *Book) flushMarks() {
+	sheets := len(b.marks)
 	for i := range b.pendingMarks {
 		m := &b.pendingMarks[i]
 		b.marks.AddHashed(&m.Hashed, func() report.Tags { return m.roster.Tags(m.number) })
 	}
+	b.grown += (len(b.marks)-sheets)*sheetBytes + len(b.pendingMarks)*markBytes
 	clear(b.pendingMarks)
 	b.pendingMarks = b.pendingMarks[:0]
 }

@@ -1,10 +1,12 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -12,9 +14,17 @@ import (
 	"example.com/freezeframe/internal/storage/durable"
 )
 
-// strayTime is how far, in ms, a block may end after the median of its segment
-// and still be waited for. One from a wild clock is moved out instead.
-const strayTime = 3_600_000
+// All in ms.
+const (
+	// strayTime is how far a block may end after the middle of its segment, or after the present,
+	// and still be waited for. One from a wild clock is moved out instead.
+	strayTime = 3_600_000
+	// lookAheadAtMost is how far after the present a segment may be due.
+	lookAheadAtMost = 24 * strayTime
+)
+
+// NoteTime tells the store of the present, by which Expire knows the blocks of a clock that is ahead.
+func (s *Store) NoteTime(now int64) { s.now.Store(now) }
 
 // Expire drops the blocks whose Ends.To is at or before the given time, also
 // those that are added later. A segment's file goes once its usual blocks have
@@ -24,7 +34,8 @@ func (s *Store) Expire(before int64) error {
 	for old := s.expired.Load(); before > old && !s.expired.CompareAndSwap(old, min(before, clock.Always.To)); {
 		old = s.expired.Load()
 	}
-	due, err := s.segmentsWhere(func(_ uint64, seg segment) (bool, error) { return seg.due <= before, nil })
+	// A date beyond lastDue is from a wild clock, and would keep the segment from ever being looked at.
+	due, err := s.segmentsWhere(func(_ uint64, seg segment) (bool, error) { return seg.due <= before || seg.due > s.lastDue(), nil })
 	if err != nil {
 		return err
 	}
@@ -67,22 +78,47 @@ func (s *Store) segmentsWhere(match func(uint64, segment) (bool, error)) (ids []
 }
 
 func (s *Store) expire(id uint64) error {
-	blocks, _, err := s.catalog.contents(id)
-	if err != nil || len(blocks) == 0 {
+	blocks, err := s.named(id)
+	if err != nil {
 		return err
 	}
-	ends := make([]int64, len(blocks))
-	for i, b := range blocks {
-		ends[i] = b.Ends.To
+	if len(blocks) == 0 {
+		return s.rewrite(id)
 	}
-	slices.Sort(ends)
-	usual, _ := slices.BinarySearch(ends, ends[(len(ends)-1)/2]+strayTime)
 	seg := s.segments[id]
-	seg.due = ends[usual-1]
+	seg.due = min(s.dueOf(blocks), s.lastDue())
 	if seg.due > s.expired.Load() {
 		return s.apply(edit{}, s.Index(), map[uint64]segment{id: seg})
 	}
 	return s.rewrite(id)
+}
+
+func (s *Store) lastDue() int64 {
+	if now := s.now.Load(); now != 0 {
+		return now + lookAheadAtMost
+	}
+	return math.MaxInt64
+}
+
+// dueOf returns when a segment's usual blocks have all expired. One session can supply most of the blocks, so the middle is that of the bytes.
+func (s *Store) dueOf(blocks []stored) int64 {
+	slices.SortFunc(blocks, func(a, b stored) int { return cmp.Compare(a.Ends.To, b.Ends.To) })
+	earliest := blocks[0].Ends.To
+	if now := s.now.Load(); now != 0 {
+		blocks = slices.DeleteFunc(blocks, func(b stored) bool { return b.Ends.To > max(earliest, now+strayTime) })
+	}
+	half := 0
+	for i := range blocks {
+		half += blocks[i].contentBytes()
+	}
+	half /= 2
+	middle := slices.IndexFunc(blocks, func(b stored) bool {
+		half -= b.contentBytes()
+		return half <= 0
+	})
+	usualUntil := blocks[middle].Ends.To + strayTime
+	usual := slices.DeleteFunc(blocks, func(b stored) bool { return b.Ends.To >= usualUntil })
+	return usual[len(usual)-1].Ends.To
 }
 
 // rewrite moves a segment's live blocks, if it has any, to a new one, and removes it.

@@ -102,6 +102,7 @@ type Store struct {
 
 	index        atomic.Uint64
 	expired      atomic.Int64
+	now          atomic.Int64 // 0 until NoteTime
 	segmentBytes atomic.Int64
 	listings     atomic.Pointer[listings]
 

@@ -213,6 +213,38 @@ func TestExpireFreesTheDiskDespiteWildClocks(t *testing.T) {
 	}
 }
 
+// One session's clock is ahead, and it supplies most of a segment's blocks, or most of its bytes too.
+func TestAFastClockKeepsNoOtherLanesBlocksOnTheDisk(t *testing.T) {
+	const hour = 3_600_000
+	for name, c := range map[string]struct {
+		ahead     int64
+		bytesEach int
+		knowsTime bool
+	}{
+		"most blocks": {ahead: 3 * hour, bytesEach: 20}, "most bytes": {ahead: 3 * hour, bytesEach: 5000, knowsTime: true},
+		"a year ahead": {ahead: 365 * 24 * hour, bytesEach: 5000, knowsTime: true},
+	} {
+		disk, rng := vfs.NewMem(), rand.New(rand.NewPCG(4, 4))
+		s := open(t, disk)
+		commit, ends := begin(s, empty()), stretch(1)
+		commit.add(t, 0, ends, noise(rng, 100_000))
+		for lane := range uint64(100) {
+			commit.add(t, 1+lane, clock.Instant(ends.To+c.ahead+int64(lane)*32_000), noise(rng, c.bytesEach))
+		}
+		want, full := commit.finish(t), s.DiskBytes()
+		if c.knowsTime {
+			s.NoteTime(ends.To + 60_000)
+		}
+		must(t, s.Expire(ends.To))
+		want.expire(ends.To)
+		expect(t, s, want)
+		if freed := full - s.DiskBytes(); freed < 50_000 {
+			t.Errorf("with %s, %d bytes were freed", name, freed)
+		}
+		must(t, s.Close())
+	}
+}
+
 func TestPurgeTakesErasedBytesOffTheDisk(t *testing.T) {
 	for _, commits := range []int{0, 1, 40} {
 		disk, rng := vfs.NewCrashableMem(), rand.New(rand.NewPCG(3, 3))

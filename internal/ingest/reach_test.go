@@ -1,0 +1,62 @@
+package ingest_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/ingest"
+	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/report"
+)
+
+// spaced returns reports that lie so many ms apart.
+func spaced(first, n int, apart int64) []report.Report {
+	list := reports("a", first, n)
+	for i := range list {
+		list[i].T, list[i].Clock = 1_800_000_000_000+list[i].Seq*apart, nil
+	}
+	return list
+}
+
+func TestReportsThatAreScatteredOverTimeHaveARateLimit(t *testing.T) {
+	run(t, ingest.Options{}, func(r rig) {
+		saved := 0
+		for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(100 * time.Millisecond) {
+			if err := r.save(anna, spaced(saved, 10, 660_000*7)); err == nil {
+				saved += 10
+			} else {
+				r.want(err, apierr.RateLimited)
+			}
+		}
+		if saved < 320 || saved > 420 {
+			r.Errorf("%d reports were taken in a minute", saved)
+		}
+		r.want(r.save(anna, spaced(saved-1, 1, 660_000*7)), "")
+		r.want(r.save(command.Address{Shard: anna.Shard, Lane: anna.Lane}, spaced(0, 1000, 660_000)), "")
+	})
+}
+
+func TestNoBacklogMeetsTheLimitOnScatteredReports(t *testing.T) {
+	t.Run("twelve hours at once", func(t *testing.T) {
+		run(t, ingest.Options{}, func(r rig) {
+			for first := 0; first < 12*3600; first += 1000 {
+				r.want(r.save(anna, spaced(first, 1000, 1000)), "")
+			}
+		})
+	})
+	t.Run("a background tab's day", func(t *testing.T) {
+		run(t, ingest.Options{}, func(r rig) {
+			r.want(r.save(anna, spaced(0, 720, 60_000)), "")
+			r.want(r.save(anna, spaced(720, 720, 60_000)), "")
+		})
+	})
+	t.Run("a quarter of an hour in any order, three times", func(t *testing.T) {
+		run(t, ingest.Options{}, func(r rig) {
+			for _, i := range rand.New(rand.NewPCG(1, 1)).Perm(3 * 900) {
+				r.want(r.save(anna, spaced(i%900, 1, 1000)), "")
+			}
+		})
+	})
+}
