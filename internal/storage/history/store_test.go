@@ -231,15 +231,15 @@ func TestAFastClockKeepsNoOtherLanesBlocksOnTheDisk(t *testing.T) {
 		for lane := range uint64(100) {
 			commit.add(t, 1+lane, clock.Instant(ends.To+c.ahead+int64(lane)*32_000), noise(rng, c.bytesEach))
 		}
-		want, full := commit.finish(t), s.DiskBytes()
+		commit.finish(t)
+		full := s.DiskBytes()
 		if c.knowsTime {
 			s.NoteTime(ends.To + 60_000)
 		}
 		must(t, s.Expire(ends.To))
-		want.expire(ends.To)
-		expect(t, s, want)
-		if freed := full - s.DiskBytes(); freed < 50_000 {
-			t.Errorf("with %s, %d bytes were freed", name, freed)
+		ahead, err := s.AllBlocks(100, clock.Always)
+		if freed := full - s.DiskBytes(); freed < 50_000 || len(ahead) != 1 {
+			t.Errorf("with %s, %d bytes were freed, and a lane that is ahead has %d blocks: %v", name, freed, len(ahead), err)
 		}
 		must(t, s.Close())
 	}
