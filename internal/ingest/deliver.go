@@ -115,6 +115,8 @@ func explain(outcome command.Outcome) error {
 		return nil
 	case command.UnknownSession:
 		return apierr.New(apierr.UnknownRoom, "this session's room was erased or has expired")
+	case command.LostSession:
+		return apierr.New(apierr.Unauthorized, "the cluster has lost this session's registration in a restore or a vouch: register it again, and use the new token")
 	case command.Scattered:
 		return apierr.New(apierr.Invalid, "this session has too many gaps in seq: send the missing reports, or register a new session")
 	case command.Unkept:

@@ -16,7 +16,7 @@ const (
 )
 
 // Identify finds the ids of an erasure of which only their hashes were kept. It leaves out one that no shard has,
-// and a room that was made after the erasure's time, which left no tombstone.
+// and the room of a name if that was made after the erasure's time, which left no tombstone.
 func (x *Erasures) Identify(ctx context.Context, hashes eraser.Hashes, at int64) (all eraser.Identified, err error) {
 	var mu sync.Mutex
 	err = forEachShard(x.router.cluster.Shards(), func(id uint32) error {
@@ -27,7 +27,8 @@ func (x *Erasures) Identify(ctx context.Context, hashes eraser.Hashes, at int64)
 		all.Quoting = append(all.Quoting, found.Quoting...)
 		return err
 	})
-	if err != nil || all.Room == "" {
+	// The repeat of a room's erasure spares a later room by itself, and must still look for the lanes of the earlier one.
+	if ofName := hashes.Participant != (eraser.Hash{}); err != nil || all.Room == "" || !ofName {
 		return all, err
 	}
 	home, err := x.router.locate(ctx, all.Room)

@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"cmp"
 	"context"
 
 	"example.com/freezeframe/internal/cluster/shard"
@@ -9,7 +10,7 @@ import (
 
 // After a vouch, a shard may have erased data again. Until that is mended it answers the questions of erasures, and no others on rooms or people.
 
-// Withheld says why a shard must not show its rooms and people now, if it must not.
+// Withheld says why a node knows that a shard must not show its rooms and people now. From cluster version 8, the shard knows that too.
 type Withheld func(shard uint32) error
 
 // unless returns the replicas for the answers that can reach an agent or a backup.
@@ -20,7 +21,7 @@ func (replicas Replicas) unless(withheld Withheld) Replicas {
 			return nil, err
 		}
 		// This is asked last, as the wait for the replica may have ended with a vouch.
-		return replica, withheld(id)
+		return replica, cmp.Or(withheld(id), replica.Withheld())
 	}
 }
 

@@ -33,6 +33,12 @@ type Batcher interface {
 	Batch(inBatch bool)
 }
 
+// EraAware is a Machine that must know when its group may have gone back in time.
+type EraAware interface {
+	// NextEntry is called before each entry of the log, also one without a command. The era is 0 until the first vouch, and rises with each.
+	NextEntry(index, era uint64)
+}
+
 // Ailing is a Machine that goes on applying while it cannot write to its disk. It has to refuse work before long, so it should not lead.
 type Ailing interface {
 	// Ails reports whether that is so now. It is called often, beside Apply.

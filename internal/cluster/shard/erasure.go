@@ -29,11 +29,20 @@ const (
 
 func (s *Shard) erase(c *command.Erase) (command.Result, error) {
 	s.scrubLog() // whatever the command finds, as its ids may be mistyped names
+	if atHome := c.Lane.Number == 0 && len(c.Sessions) == 0; atHome && s.Era().Reclaiming {
+		// The erasure would miss the lanes that the home has yet to list, or take them for an earlier room's.
+		return command.Result{Refusal: errHeld}, nil
+	}
 	h, result, stop, err := s.guard(&intent{lane: c.Lane, basis: c.Basis})
 	if stop {
 		return result, err
 	}
-	return s.eraser().Erase(c, s.erasable(h))
+	result, err = s.eraser().Erase(c, s.erasable(h))
+	if err == nil && result.Repeated && !c.OfName() && h != nil && h.head.Regained != nil {
+		// The room is later than the erasure, whose tombstone was lost with the room's first home.
+		err = s.tombstones().BuryRoom(c.Lane.Room, c.Repeats)
+	}
+	return result, err
 }
 
 func (s *Shard) sweepAfterErasure(c *command.Sweep) (command.Result, error) {

@@ -42,13 +42,15 @@ type head struct {
 
 	// Salted says that the checks of the lane's tokens depend on its room.
 	Salted bool `cbor:",omitempty"`
-	// A home lane has the latest time of a registration that has passed it, and the latest joined_at.
+	// Registered is the latest time of a registration that has passed the lane. A further lane has it from erasFrom. A home has the latest joined_at too.
 	Registered, LatestJoin int64 `cbor:",omitempty"`
+	// Began is the proposer's time, if the shard had had no tick, so that Created is 0 or that of a backup. From erasFrom, every further lane has it.
+	Began int64 `cbor:",omitempty"`
+	// Regained is set in a home lane that takes the place of one that a vouch has lost.
+	Regained *regained `cbor:",omitempty"`
 
 	// The rest is set only after a restore by a release before 4.0.0. See restored_by_release3.go.
 
-	// Began is the proposer's time, if the shard had had no tick, so that Created is 0 or that of a backup.
-	Began int64 `cbor:",omitempty"`
 	// Restores is the shard's count of them when a home lane last took a new session.
 	// Rejoining says that all its sessions since the last restore had joined before that.
 	Restores  int  `cbor:",omitempty"`
@@ -63,6 +65,12 @@ type head struct {
 	Split           int    `cbor:",omitempty"`
 	// Spared has its earlier ids in history, of which the archive keeps a part for a thin backup.
 	Spared []uint64 `cbor:",omitempty"`
+}
+
+// regained is the Home in the names of a room's further lanes, and when the first of those began.
+type regained struct {
+	Home  uint64
+	Began int64
 }
 
 func (h *head) expired(logTime watermark.LogTime) bool {

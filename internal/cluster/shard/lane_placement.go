@@ -71,6 +71,9 @@ func (s *Shard) locate(room string) (Location, error) {
 func (s *Shard) Locate(room string) (found Location, err error) {
 	err = s.read(func() error {
 		found, err = s.locate(room)
+		if found == Later && err == nil {
+			return s.Withheld() // It may yet find that it has lost the room.
+		}
 		return err
 	})
 	return found, err
@@ -99,14 +102,20 @@ func (s *Shard) wasAdded() bool {
 	return founding != 0 && int(s.id) >= founding
 }
 
+// homeShardShift is where the Home of a room on an added shard has that shard.
+const homeShardShift = 48
+
 // homeID returns the Home of a home lane's room.
 func (s *Shard) homeID(home *held) uint64 {
 	if home.head.Home != 0 {
 		return home.head.Home
 	}
+	if home.head.Regained != nil {
+		return home.head.Regained.Home
+	}
 	if s.wasAdded() {
 		// Lane ids are a shard's own, and a room of this name may have had its home on another.
-		return home.id | uint64(s.id)<<48
+		return home.id | uint64(s.id)<<homeShardShift
 	}
 	return home.id
 }

@@ -132,25 +132,24 @@ func (s *Shard) load(id uint64) (_ *held, err error) {
 	return h, nil
 }
 
-// create makes a lane, with the erased names of its tombstone.
-func (s *Shard) create(name command.LaneName, floor, now int64) (*held, error) {
+// create makes a lane, with the erased names of its tombstone. Only the home of a room that a vouch has lost is given that room.
+func (s *Shard) create(name command.LaneName, floor, now int64, lost *regained) (*held, error) {
 	erased, err := s.tombstones().Lane(table.NameKey(name))
 	if err != nil {
 		return nil, err
 	}
 	h := s.newLane(name, floor, now)
-	h.head.ErasedNames = erased.Names
+	h.head.ErasedNames, h.head.Regained = erased.Names, lost
 	s.rooms.unnamed(name)
 	s.publish(h)
 	return h, nil
 }
 
 func (s *Shard) newLane(name command.LaneName, floor, now int64) *held {
-	s.counters.LastLane++
-	h := &held{id: s.counters.LastLane, lane: lane.New(floor, now), head: head{
+	h := &held{id: s.nextLaneID(now), lane: lane.New(floor, now), head: head{
 		Name: name, Active: now, LastExpiry: now, Created: s.counters.Timekeeper.LogTime.Now, Salted: !s.replaysBefore(boundsFrom), Restores: s.counters.Settings.Restores,
 	}}
-	if h.head.Created == 0 {
+	if h.head.Created == 0 || name.Number > 0 && !s.replaysBefore(erasFrom) {
 		h.head.Began = now
 	}
 	h.lane.Salt(h.head.salt())

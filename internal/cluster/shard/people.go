@@ -16,7 +16,10 @@ func (s *Shard) buildPeopleIndex() error {
 	lanes := func(id uint64, visit func(*lane.Lane, int64)) (int, error) {
 		return s.visitWhole(id, func(h *held) { visit(h.lane, cmp.Or(h.head.Created, h.head.LastExpiry)) })
 	}
-	return s.people.Build(&s.counters.People, lanes, s.counters.LastLane, s.LogTime().Now)
+	// The index counts down through the ids, and must not try each of those that were skipped.
+	state, lost := &s.counters.People, &s.counters.LostIDs
+	state.Unindexed, state.Unrenewed = lost.atOrBelow(state.Unindexed), lost.atOrBelow(state.Unrenewed)
+	return s.people.Build(state, lanes, s.counters.LastLane, s.LogTime().Now)
 }
 
 // Stays finds a person's sessions in this shard's lanes.

@@ -73,8 +73,11 @@ func (s *Shard) splitIfRestored(h *held) {
 
 // began returns when a room was made, or 0 if it is older than its home lane.
 func (h *head) began() int64 {
-	if h.Home != 0 {
+	switch {
+	case h.Home != 0:
 		return 0
+	case h.Regained != nil:
+		return h.Regained.Began
 	}
 	return max(h.Created, h.Began)
 }

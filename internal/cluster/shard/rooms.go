@@ -30,6 +30,10 @@ func (s *Shard) assignEach(all *command.Assigns) (result command.Result, err err
 }
 
 func (s *Shard) assign(c *command.Assign) (command.Result, error) {
+	if s.Era().Held {
+		s.scrubLog() // the command may have a name that was erased
+		return command.Result{Refusal: errHeld}, nil
+	}
 	name, now := command.LaneName{Room: c.Room}, max(c.Now, s.counters.Timekeeper.LogTime.Now)
 	in := &intent{lane: name, now: c.Now, notBefore: c.NotBefore, reload: c.Reload, registers: true, sessions: c.Sessions}
 	home, result, stop, err := s.guard(in)
@@ -41,7 +45,7 @@ func (s *Shard) assign(c *command.Assign) (command.Result, error) {
 		if why := s.beforeKept(nil, c.Sessions); why != nil {
 			return command.Result{Refusal: why}, nil
 		}
-		home, err = s.create(name, 0, now)
+		home, err = s.create(name, 0, now, nil)
 		if err != nil {
 			return result, err
 		}
@@ -168,7 +172,7 @@ func (s *Shard) register(c *command.Register) (command.Result, error) {
 	now := max(c.Now, s.counters.Timekeeper.LogTime.Now)
 	h, result, stop, err := s.guard(&intent{lane: c.Lane, now: c.Now, notBefore: c.NotBefore, registers: true, sessions: c.Sessions})
 	if !stop && h == nil {
-		h, err = s.create(c.Lane, c.Floor, now)
+		h, err = s.create(c.Lane, c.Floor, now, nil)
 	}
 	if stop || err != nil {
 		return result, err
@@ -186,6 +190,9 @@ func (s *Shard) register(c *command.Register) (command.Result, error) {
 	}
 	for _, session := range c.Sessions {
 		result.Places = append(result.Places, command.Place{Number: c.Lane.Number, Address: s.admit(h, session, now)})
+	}
+	if len(c.Sessions) > 0 && !s.replaysBefore(erasFrom) {
+		h.head.Registered = max(h.head.Registered, now)
 	}
 	s.rooms.grew(c.Lane)
 	return result, nil

@@ -23,6 +23,7 @@ type settings struct {
 	OldRulesThrough uint64 `cbor:",omitempty"`
 	// OldVotesUntil is the log time from which votes have counted sessions, in a shard that had lanes before.
 	OldVotesUntil int64 `cbor:",omitempty"`
+	Era           Era   `cbor:",omitzero"`
 }
 
 // ClusterVersion returns the cluster version that the log has given the shard so far.
@@ -52,6 +53,9 @@ func (s *Shard) publishSettings() {
 // raiseVersion ignores a version that the shard has reached.
 func (s *Shard) raiseVersion(version int) {
 	s.noteNewRules(version)
+	if s.replaysBefore(erasFrom) && version >= erasFrom {
+		s.noteFirstEra()
+	}
 	s.counters.Version = max(s.counters.Version, version)
 	s.chooseVoting()
 }
@@ -62,6 +66,7 @@ func (s *Shard) applySettings(c *command.Settings) (command.Result, error) {
 	case c.MapVersion == 0:
 		have.MapVersion = 0
 		s.noteRestore()
+		s.noteNewLog()
 	case c.MapVersion <= have.MapVersion:
 	case c.RoomShards > have.RoomShards && have.RoomShards != 0 && s.frozen():
 		// The backup has counted the shards. The leader proposes this again.

@@ -72,6 +72,7 @@ type counters struct {
 	Settings   settings
 	Timekeeper watermark.Timekeeper `cbor:"Gauge"`
 	LastLane   uint64
+	LostIDs    lostIDs          `cbor:",omitzero"`
 	Freezes    []command.Freeze // replaced and never changed, as a checkpoint may share it
 	SealAt     int64            // the log time at which the next checkpoint is due
 	// Purge says that this checkpoint erased something, so that a crash cannot leave the bytes on disk.
@@ -114,6 +115,7 @@ type Shard struct {
 
 	// Only Apply uses these.
 	counters   counters
+	logEra     uint64  // that of the entry that is being applied
 	touched    []*held // changed since the last tick
 	changed    changes // since the last checkpoint
 	saver      saver
@@ -269,6 +271,12 @@ func (s *Shard) apply(index uint64, entry []byte) ([]byte, error) {
 		return control(body, s.keepHome)
 	case command.KindFreeze:
 		return control(body, s.freeze)
+	case command.KindReclaim:
+		return control(body, s.reclaim)
+	case command.KindDisown:
+		return control(body, s.disown)
+	case command.KindMended:
+		return control(body, s.mended)
 	}
 	return refuse(apierr.New(apierr.Internal, "the command has an unknown kind"))
 }

@@ -1,7 +1,10 @@
 package shard
 
 import (
+	"strings"
+
 	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/cluster/shard/table"
 	"example.com/freezeframe/internal/lib/cborenc"
 )
 
@@ -21,6 +24,16 @@ func (s *Shard) signOut(c *command.SignOut) (command.Result, error) {
 	}
 	s.table.Put(signOutPrefix+c.ID, c.Until)
 	return command.Result{}, err
+}
+
+func (s *Shard) signOuts() (all []command.SignOut, _ error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	err := table.EachFrom(s.table, signOutPrefix, signOutPrefix, func(key string, until *int64) bool {
+		all = append(all, command.SignOut{ID: strings.TrimPrefix(key, signOutPrefix), Until: *until})
+		return true
+	})
+	return all, err
 }
 
 // SignedOut reports whether a sign-in to the console was ended.

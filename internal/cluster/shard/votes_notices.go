@@ -55,7 +55,7 @@ func (s *Shard) ownerOfRelay(relay string) uint32 {
 // owe notes that the entry which is being applied has changed an owner's settled votes.
 func (s *Shard) owe(owner uint32, changed notice.Stripes) {
 	if owner == s.id {
-		s.votes.Notices().Post(notice.Notice{From: s.id, Index: s.Begun(), Stripes: changed}, s.Begun())
+		s.votes.Notices().Post(notice.Notice{From: s.id, Index: s.Begun(), Stripes: changed, Era: s.Era().Latest}, s.Begun())
 	} else {
 		s.votes.Notices().Owe(owner, changed, s.Begun(), s.counters.Timekeeper.LogTime.Now)
 	}
@@ -130,6 +130,7 @@ func (s *Shard) announceTo(ctx context.Context, owner uint32, tell Tell) error {
 	if m.told.Load() >= needed || due.Serial == 0 {
 		return nil
 	}
+	due.Era = s.Era().Latest
 	if err := tell(ctx, owner, &due.Notice); err != nil {
 		return err
 	}

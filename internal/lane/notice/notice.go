@@ -70,6 +70,8 @@ type Notice struct {
 	From    uint32
 	Index   uint64
 	Stripes Stripes
+	// Era rises whenever that log may have gone back, so that its earlier indexes mean nothing.
+	Era uint64 `cbor:",omitempty"`
 }
 
 // Board is what an owner has been told. It is replaced and never changed.
@@ -78,15 +80,24 @@ type Board struct {
 	Changed perStripe
 	// Floors has, by shard, the index that a copy of it must have applied to hold every acknowledged change.
 	Floors map[uint32]uint64 `cbor:",omitempty"`
+	// Eras has the Era of each floor, unless that is 0.
+	Eras map[uint32]uint64 `cbor:",omitempty"`
 }
 
 // Stamp returns a number that changes with each notice on a second.
 func (b *Board) Stamp(second int64) uint64 { return b.Changed[stripeOf(second)] }
 
 func (b *Board) with(n Notice, index uint64) *Board {
-	next := &Board{Changed: b.Changed, Floors: map[uint32]uint64{}}
+	next := &Board{Changed: b.Changed, Floors: map[uint32]uint64{}, Eras: b.Eras}
 	maps.Copy(next.Floors, b.Floors)
-	next.Floors[n.From] = max(next.Floors[n.From], n.Index)
+	switch known := b.Eras[n.From]; {
+	case n.Era == known:
+		next.Floors[n.From] = max(next.Floors[n.From], n.Index)
+	case n.Era > known:
+		next.Eras = map[uint32]uint64{}
+		maps.Copy(next.Eras, b.Eras)
+		next.Floors[n.From], next.Eras[n.From] = n.Index, n.Era
+	}
 	next.Changed.raise(n.Stripes, index)
 	return next
 }

@@ -31,6 +31,7 @@ import (
 //   - An operator has given such logs, as those on standard output cannot be read back, or has said that they are lost.
 //
 // A node asks the others until then. That also tells one that was away, and the answers spread the settlement.
+// From cluster version 8 the shard's own log withholds it too, until its leader has found that no copy's node does.
 
 const (
 	lookEvery = 100 * time.Millisecond
@@ -85,6 +86,8 @@ type Mender struct {
 	// Spared and SetAside are membership.Host's.
 	Spared   func(shards []uint32, vouchedAt time.Time) bool
 	SetAside func() []string
+	// Reclaimed is fanout.Router's ExpectReclaimed.
+	Reclaimed func(ctx context.Context, shards []uint32) error
 	// Tell calls Vouches.Hear on a node.
 	Tell func(ctx context.Context, node string, v *Vouch) (*Progress, error)
 }
@@ -96,9 +99,11 @@ type Vouches struct {
 	// withheld is read for every question and registration, so it takes no lock.
 	withheld atomic.Pointer[[]uint32]
 
-	mu      sync.Mutex
-	duties  []*duty
-	began   time.Time
+	mu     sync.Mutex
+	duties []*duty
+	began  time.Time
+	// damaged says that the file could not be read, so that the node may have forgotten a vouch.
+	damaged bool
 	failure error
 }
 
@@ -110,8 +115,8 @@ func OpenVouches(path string) *Vouches {
 		err = cborenc.Unmarshal(stored, &v.duties)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		// It is damaged, or is the bare note of release 4.0.0. The other nodes say what must be withheld.
-		v.duties = []*duty{{Own: true, LostData: true}}
+		// It is damaged, or is the bare note of release 4.0.0. The shards' logs and the other nodes say what must be withheld.
+		v.duties, v.damaged = []*duty{{Own: true, LostData: true}}, true
 	}
 	v.publish()
 	return v
@@ -255,6 +260,12 @@ func (d *duty) weigh(answers []Progress, members int) (settled, needsLogs bool) 
 }
 
 func (v *Vouches) repeatOwnLog(ctx context.Context, m *Mender, owed []duty) error {
+	for _, d := range owed {
+		// No vouch may be settled while a home still lacks lanes that another shard holds.
+		if err := m.Reclaimed(ctx, d.Shards); err != nil {
+			return err
+		}
+	}
 	own, err := m.ownRecords()
 	if err != nil {
 		return err
@@ -298,6 +309,20 @@ func (v *Vouches) Withheld(shard uint32) error {
 		return errNeedsLogs
 	}
 	return errRepeating
+}
+
+// Withholds answers the leader of a shard, who asks before it lets the shard serve. A node that may have forgotten a vouch
+// gives no answer until the others have had ample time to tell it.
+func (v *Vouches) Withholds(_ context.Context, shard *uint32) (bool, error) {
+	if v.Withheld(*shard) != nil {
+		return true, nil
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.damaged && time.Since(v.began) < unreadyFor {
+		return false, errRepeating
+	}
+	return false, nil
 }
 
 // Ready fails for a while after a vouch for this node has given data up, until the erasures are repeated.

@@ -43,6 +43,7 @@ func (n *Node) logErasures(ctx context.Context, config *Config) {
 	}
 	host := n.host.Load()
 	mender := &erasure.Mender{Eraser: n.Eraser, Logs: config.Audit.Files, Receipts: receipts, Serves: host.Ready, Spared: host.Spared, SetAside: host.SetAside, Tell: tell}
+	mender.Reclaimed = n.Router.ExpectReclaimed
 	mender.LeadsList = func() bool { return slices.Contains(host.Leading(), fanout.ListShard) }
 	n.running.Go(func() { n.vouches.Run(ctx, mender) })
 }

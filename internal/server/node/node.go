@@ -170,6 +170,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	}
 	restored.Store(true)
 	n.logErasures(background, &config)
+	n.running.Go(func() { n.mendEras(background, host) })
 	n.running.Go(func() { n.tendArchive(background, host) })
 	n.running.Go(func() { n.expireSessions(background, host) })
 	n.running.Go(func() { n.settleSignOuts(background) })
@@ -212,6 +213,7 @@ func (n *Node) join(ctx, running context.Context, config Config) (err error) {
 	}
 	n.vouches = erasure.OpenVouches(filepath.Join(config.Dir, "vouched"))
 	server.Handle(methodHearVouch, rpc.Answer(n.vouches.Hear))
+	server.Handle(methodWithholds, rpc.Answer(n.vouches.Withholds))
 	server.Handle(methodOweSignOut, rpc.Answer(n.signOuts.keep))
 	n.board = waking.NewBoard(ownLanes{n})
 	n.board.Serve(server)

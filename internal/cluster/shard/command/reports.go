@@ -54,6 +54,8 @@ const (
 	Told   // the part was an inquiry, and Holding answers it
 	// Unannounced says that the session has late reports, of which the owner of their votes cannot be told.
 	Unannounced
+	// LostSession says that a vouch or a restore has lost the registration. From cluster version 8.
+	LostSession
 )
 
 // awaitsFlag, in an outcome's status, says that its Awaits follows.

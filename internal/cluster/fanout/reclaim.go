@@ -1,0 +1,140 @@
+package fanout
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/freezeframe/internal/cluster/placement"
+	"example.com/freezeframe/internal/cluster/shard"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/cluster/shard/eraser"
+	"example.com/freezeframe/internal/lib/apierr"
+)
+
+const (
+	holdingsMethod, sessionHashesMethod, eraMethod = "holdings.v1", "session-hashes.v1", "era.v1"
+	// lostMargin, in ms, is far more than a further lane's date of a registration can lie before the home's tick that preceded it.
+	lostMargin = 60_000
+	// reclaimStep bounds each call, and so how long a shard that is down delays one that was vouched for.
+	reclaimStep    = 5 * time.Second
+	reclaimsAtOnce = 32
+)
+
+// Reclaim gives a shard, at the start of an era, what the others hold for it: its rooms' further lanes, and the sign-outs.
+// If it fails, it has still done that for the shards in reach. It is safe to repeat.
+func (r *Router) Reclaim(ctx context.Context, id uint32, era shard.Era) error {
+	holdings := make([]shard.Holdings, r.cluster.Shards())
+	unheard := forEachShard(len(holdings), func(other uint32) (err error) {
+		holdings[other], err = readInTime[shard.Holdings](ctx, r, other, holdingsMethod, shard.HoldingsQuestion{For: id, Since: era.LostFrom - lostMargin})
+		return err
+	})
+	var work errgroup.Group
+	work.SetLimit(reclaimsAtOnce)
+	rooms, signedOut := map[string][]command.FurtherLane{}, map[string]bool{}
+	for _, own := range holdings[id].SignOuts {
+		signedOut[own.ID] = true
+	}
+	for _, held := range holdings {
+		for _, lane := range held.Lanes {
+			rooms[lane.Name.Room] = append(rooms[lane.Name.Room], lane)
+		}
+		for _, signOut := range held.SignOuts {
+			if int(id) < r.cluster.FoundingShards() && !signedOut[signOut.ID] {
+				signedOut[signOut.ID] = true
+				work.Go(func() error { return r.tellInTime(ctx, id, command.KindSignOut, &signOut) })
+			}
+		}
+	}
+	for _, lanes := range rooms {
+		work.Go(func() error { return r.reclaimRoom(ctx, id, lanes, era.Held) })
+	}
+	return errors.Join(unheard, work.Wait())
+}
+
+// reclaimRoom takes the lanes of all the rooms that have had one id. held says that none can have been made since the vouch.
+func (r *Router) reclaimRoom(ctx context.Context, home uint32, lanes []command.FurtherLane, held bool) (err error) {
+	// The rooms come in the order in which their home made them, so each replaces the one before.
+	slices.SortFunc(lanes, func(a, b command.FurtherLane) int {
+		return cmp.Or(cmp.Compare(a.Name.Home, b.Name.Home), cmp.Compare(a.Name.Number, b.Name.Number))
+	})
+	var moved bool
+	if !held {
+		moved, err = r.hasAnotherHome(ctx, lanes[0].Name.Room, home)
+	}
+	for i := 0; i < len(lanes) && err == nil; i++ {
+		lane, listed := &lanes[i], false
+		if !moved {
+			listed, err = r.reclaimLane(ctx, home, lane)
+		}
+		if !listed && err == nil {
+			slog.Warn("a room has gone on without a lane that a vouch made its home forget, so the lane's reports are given up", "shard", lane.Shard, "lane", lane.Name.Number)
+			err = r.tellInTime(ctx, lane.Shard, command.KindDisown, &lane.Name)
+		}
+	}
+	return err
+}
+
+func (r *Router) reclaimLane(ctx context.Context, home uint32, lane *command.FurtherLane) (listed bool, _ error) {
+	sessions, err := readInTime[[]uint64](ctx, r, lane.Shard, sessionHashesMethod, lane.Name)
+	if err != nil {
+		return false, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, reclaimStep)
+	defer cancel()
+	result, err := r.propose(ctx, home, command.KindReclaim, &command.Reclaim{FurtherLane: *lane, Sessions: sessions})
+	return !result.Outdated, err
+}
+
+func (r *Router) hasAnotherHome(ctx context.Context, room string, home uint32) (bool, error) {
+	m, _ := r.cluster.Map()
+	for _, other := range slices.DeleteFunc(homes(m, room), func(id uint32) bool { return id == home }) {
+		standing, err := readInTime[eraser.Standing](ctx, r, other, standingMethod, eraser.StandingQuestion{Room: room})
+		if err != nil || standing.Room.Lanes > 0 {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
+// Mended tells a shard that a step of that work is done.
+func (r *Router) Mended(ctx context.Context, id uint32, c *command.Mended) error {
+	return r.tellInTime(ctx, id, command.KindMended, c)
+}
+
+// ExpectReclaimed fails unless some shards are running, and have heard from all the others since their last vouch.
+func (r *Router) ExpectReclaimed(ctx context.Context, shards []uint32) error {
+	if m, _ := r.cluster.Map(); m.ClusterVersion() < placement.VersionOfRelease6 {
+		return nil
+	}
+	for _, id := range shards {
+		era, err := readInTime[shard.Era](ctx, r, id, eraMethod, struct{}{})
+		if err != nil {
+			return err
+		}
+		if era.Reclaiming {
+			return apierr.New(apierr.Unavailable, "shard %d has yet to hear from every other what they hold for it", id)
+		}
+	}
+	return nil
+}
+
+func eraOf(replica *shard.Shard, _ struct{}) (shard.Era, error) { return replica.Era(), nil }
+
+func readInTime[Reply, Q any](ctx context.Context, r *Router, id uint32, method string, question Q) (Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, reclaimStep)
+	defer cancel()
+	return readShard[Reply](ctx, r, id, method, question)
+}
+
+func (r *Router) tellInTime(ctx context.Context, id uint32, kind command.Kind, body any) error {
+	ctx, cancel := context.WithTimeout(ctx, reclaimStep)
+	defer cancel()
+	_, err := r.propose(ctx, id, kind, body)
+	return err
+}
