@@ -27,7 +27,7 @@ import (
 // drills are the runs that need a cluster or a load of their own.
 var drills = map[string]func(r run, ctx context.Context, binary string) (*check.Result, error){
 	"reuse": run.reuse, "lopsided": run.lopsided, "up": run.up, "large": run.large, "large-brief": run.large,
-	"regions": run.regions, "churn": run.churn, "links": run.links, "slow": run.slow,
+	"regions": run.regions, "churn": run.churn, "links": run.links, "slow": run.slow, "rollback": run.rollback,
 }
 
 func newDrillsCommand() *cobra.Command {
@@ -83,11 +83,11 @@ func recorded(ctx context.Context, binary, dir string, config workload.Config,
 }
 
 // onRig plays a script on a new cluster with no other load.
-func (r run) onRig(ctx context.Context, binary string, lateness, retention time.Duration, script func(*rig.Rig, *workload.Workload) error) (_ *check.Result, err error) {
+func (r run) onRig(ctx context.Context, binary string, lateness, retention time.Duration, script func(*rig.Rig, *workload.Workload) error, flags ...string) (_ *check.Result, err error) {
 	var crashes sync.Map
 	cluster, err := rig.Start(ctx, rig.Config{
-		Binary: binary, Port: r.port, Dir: r.dir, Edges: 1, MemoryCapMiB: r.memoryCap, Env: []string{"GOMAXPROCS=4"},
-		NodeFlags: []string{fmt.Sprint("--shards=", rig.FoundingShards), "--seal-every=3s", "--lateness=" + lateness.String(), "--retention=" + retention.String()},
+		Binary: binary, Port: r.port, Dir: r.dir, Founders: r.founders, Edges: 1, MemoryCapMiB: r.memoryCap, Env: []string{"GOMAXPROCS=4"},
+		NodeFlags: append(flags, fmt.Sprint("--shards=", rig.FoundingShards), "--seal-every=3s", "--lateness="+lateness.String(), "--retention="+retention.String()),
 		OnCrash:   func(_ *rig.Process, why string) { crashes.Store(why, nil) },
 	})
 	if err != nil {
@@ -100,7 +100,8 @@ func (r run) onRig(ctx context.Context, binary string, lateness, retention time.
 		}
 	}()
 	return recorded(ctx, binary, r.dir, workload.Config{
-		URLs: cluster.URLs, Seed: r.seed, Lateness: lateness, Retention: retention, BackendKey: cluster.Keys["backend"], AgentKey: cluster.Keys["agent"],
+		URLs: cluster.URLs, Edges: cluster.EdgeURLs, Seed: r.seed, Lateness: lateness, Retention: retention,
+		BackendKey: cluster.Keys["backend"], AgentKey: cluster.Keys["agent"], OperatorKey: cluster.Keys["operator"],
 	}, workload.Idle, func(load *workload.Workload) error { return script(cluster, load) })
 }
 
@@ -119,6 +120,20 @@ func (r run) reuse(ctx context.Context, binary string) (*check.Result, error) {
 		}
 		return nil
 	})
+}
+
+// rollback has a vouch take one shard of five nodes back in time, and then another, with rooms of several lanes on both sides of each.
+func (r run) rollback(ctx context.Context, binary string) (*check.Result, error) {
+	r.founders = 5
+	return r.onRig(ctx, binary, lateness, retention, func(cluster *rig.Rig, load *workload.Workload) error {
+		nemesis := &rig.Nemesis{Rig: cluster}
+		for _, shard := range rand.New(rand.NewPCG(r.seed, 0)).Perm(rig.FoundingShards)[:2] {
+			if err := load.StraddleRollback(nemesis.Rollback(ctx, shard)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}, fmt.Sprint("--lane-size=", workload.NarrowLane))
 }
 
 // lopsided puts all the load on the two shards that one node leads, which gives it 150% of the mean. With one of them it has 113%.

@@ -56,6 +56,8 @@ type run struct {
 	races bool
 	// grown founds enough nodes for hubs, and adds the load of Workload.AddSeries.
 	grown bool
+	// founders is the number of nodes in a drill with no other load, or 0 for three.
+	founders int
 	// panel builds the cluster so that its keynotes have one.
 	panel bool
 	// roundTrip, if set, founds three zones so far apart, each with two nodes and an edge.

@@ -94,16 +94,16 @@ type Mender struct {
 
 // Vouches is a node's duty to mend what vouches may have undone. A file keeps it through a crash.
 type Vouches struct {
-	path   string
-	mender atomic.Pointer[Mender]
+	path string
+	// forgotten is set if the file could not be read, and stands for any vouch that it had.
+	forgotten *Vouch
+	mender    atomic.Pointer[Mender]
 	// withheld is read for every question and registration, so it takes no lock.
 	withheld atomic.Pointer[[]uint32]
 
-	mu     sync.Mutex
-	duties []*duty
-	began  time.Time
-	// damaged says that the file could not be read, so that the node may have forgotten a vouch.
-	damaged bool
+	mu      sync.Mutex
+	duties  []*duty
+	began   time.Time
 	failure error
 }
 
@@ -116,7 +116,7 @@ func OpenVouches(path string) *Vouches {
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		// It is damaged, or is the bare note of release 4.0.0. The shards' logs and the other nodes say what must be withheld.
-		v.duties, v.damaged = []*duty{{Own: true, LostData: true}}, true
+		v.duties, v.forgotten = []*duty{{Own: true, LostData: true}}, &Vouch{ID: rand.Uint64(), At: v.began.UnixMilli()}
 	}
 	v.publish()
 	return v
@@ -311,18 +311,15 @@ func (v *Vouches) Withheld(shard uint32) error {
 	return errRepeating
 }
 
-// Withholds answers the leader of a shard, who asks before it lets the shard serve. A node that may have forgotten a vouch
-// gives no answer until the others have had ample time to tell it.
-func (v *Vouches) Withholds(_ context.Context, shard *uint32) (bool, error) {
-	if v.Withheld(*shard) != nil {
-		return true, nil
+// Withholds answers the leader of a shard that a vouch holds, who asks before it lets the shard serve.
+// A node that may have forgotten that vouch takes it for one that gave data up.
+func (v *Vouches) Withholds(ctx context.Context, shard *uint32) (_ bool, err error) {
+	if v.forgotten != nil {
+		vouch := *v.forgotten
+		vouch.ID, vouch.Shards = vouch.ID+uint64(*shard), []uint32{*shard}
+		_, err = v.Hear(ctx, &vouch)
 	}
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if v.damaged && time.Since(v.began) < unreadyFor {
-		return false, errRepeating
-	}
-	return false, nil
+	return v.Withheld(*shard) != nil, err
 }
 
 // Ready fails for a while after a vouch for this node has given data up, until the erasures are repeated.

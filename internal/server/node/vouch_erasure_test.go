@@ -16,10 +16,12 @@ import (
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/cluster/shard/eraser"
 	"example.com/freezeframe/internal/cluster/shard/tombstone"
+	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/sleep"
+	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/server/audit"
 	"example.com/freezeframe/internal/server/erasure"
 	"example.com/freezeframe/internal/server/node"
@@ -52,6 +54,26 @@ func TestAnErasureOutlivesBothCopiesWhoseAuditLogsArePipes(t *testing.T) {
 	}
 	check(t, settle(c.auditLogs[1:]...))
 	c.expectErasedOnceItAnswers()
+}
+
+// No node can tell the others of the vouch, so only the shards' logs still know that they are withheld.
+func TestNothingErasedIsServedByNodesWhoseNotesOfAVouchAreDamaged(t *testing.T) {
+	t.Parallel()
+	c := startWithPipes(t)
+	c.loseBothCopiesOfAnErasure()
+	c.expectWaitForLogs()
+	c.down()
+	for _, config := range c.configs {
+		check(t, os.WriteFile(filepath.Join(config.Dir, "vouched"), []byte("damaged"), 0o600))
+	}
+	c.up()
+	c.expectWaitForLogs()
+	c.eventually("the logs end the wait", func() bool {
+		_ = c.nodes[0].Eraser.SettleVouches(c.ctx, must(erasure.ReadStatements(c.auditLogs))) // it may not have heard of each shard yet
+		ctx, cancel := context.WithTimeout(c.ctx, 300*time.Millisecond)
+		defer cancel()
+		return apierr.Is(c.nodes[0].Router.Export(ctx, "7731", clock.Always, io.Discard), apierr.UnknownRoom)
+	})
 }
 
 func TestAnOperatorCanSayThatTheLogsAreLostToo(t *testing.T) {
@@ -143,6 +165,13 @@ func (c *cluster) expectWaitForLogs() {
 			"a registration of the next meeting": func() error {
 				_, err := n.Router.Registrar.Register(ctx, "7731", []report.Session{{ID: "next", Participant: "u-next"}})
 				return err
+			},
+			"a relay's page": func() error {
+				votes, err := n.Router.Votes(ctx, &query.VotesQuestion{Wants: []relayvote.Want{{Relay: "fra-1", Seconds: query.RecentSeconds(time.Now(), 60), Named: true}}})
+				if err != nil {
+					return err
+				}
+				return votes.Gap
 			},
 			"an export": func() error { return n.Router.Export(ctx, "7731", clock.Always, io.Discard) },
 			"a backup":  func() error { return n.Router.Backups.Backup(ctx, io.Discard) },

@@ -57,12 +57,13 @@ const (
 	Links         Promise = record.Links      // a customer's link and a reply name no other viewer, and the link ends when it says
 	Timely        Promise = record.Timely     // a gateway's death delays no other room, and every verdict is final within the promised time
 	Contained     Promise = record.Contained  // a shard that is down takes away only the finals on its own rooms and relays
+	Agreed        Promise = record.Agreed     // a vouch that takes one shard back loses only what that shard had, counts nothing twice and undoes no erasure
 )
 
 var promises = []Promise{
 	Durable, Once, Whole, FinalStands, SameAsOffline, UpToDate, Timelines, OtherRooms, Incidents, Webhook, Outvoted, Clients, Understood, Erased, Expires, Restores,
 	Monotonic, NotEarly, RightTime, ClearRefusal, Recovers, Prompt, Seamless, Overload, Archive,
-	Keys, Strangers, OffDisk, Inherited, Relays, Balanced, Exports, Links, Timely, Contained,
+	Keys, Strangers, OffDisk, Inherited, Relays, Balanced, Exports, Links, Timely, Contained, Agreed,
 }
 
 // All in ms.

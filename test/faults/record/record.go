@@ -360,6 +360,7 @@ const (
 	Links     = "links"
 	Timely    = "timely"
 	Contained = "contained"
+	Agreed    = "agreed"
 )
 
 // Close finishes the file.

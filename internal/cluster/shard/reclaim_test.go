@@ -1,0 +1,155 @@
+package shard_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/freezeframe/internal/cluster/placement"
+	"example.com/freezeframe/internal/cluster/shard"
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane/panel"
+	"example.com/freezeframe/internal/lib/cborenc"
+	"example.com/freezeframe/report"
+)
+
+// rollBack keeps so many entries of a shard's log, and begins an era. It takes and returns the length of the log at the start of each.
+func (r *rig) rollBack(s *rigShard, entries int, eras []int) []int {
+	kept := s.log[:entries]
+	must(0, s.Close())
+	s.disk, s.log = vfs.NewMem(), nil
+	r.open(s)
+	for i := range eras {
+		eras[i] = min(eras[i], entries)
+	}
+	eras = append(eras, entries)
+	for era, length := range eras {
+		for _, entry := range kept[len(s.log):length] {
+			s.apply(entry)
+		}
+		s.NextEntry(uint64(length+1), uint64(era+1))
+	}
+	return eras
+}
+
+// reclaim does what a shard's leader does at the start of an era, with the shards that it can reach. It returns the lanes that were disowned.
+func (r *rig) reclaim(t *testing.T, home *rigShard, reached ...*rigShard) (disowned []command.FurtherLane) {
+	var lanes []command.FurtherLane
+	for _, s := range reached {
+		lanes = append(lanes, must(s.Holdings(t.Context(), &shard.HoldingsQuestion{For: home.id, Since: home.Era().LostFrom - 1})).Lanes...)
+	}
+	slices.SortFunc(lanes, func(a, b command.FurtherLane) int { return a.Name.Number - b.Name.Number })
+	for _, lane := range lanes {
+		s := r.shards[lane.Shard]
+		if home.do(command.KindReclaim, &command.Reclaim{FurtherLane: lane, Sessions: must(s.SessionHashes(lane.Name))}).Outdated {
+			s.do(command.KindDisown, &lane.Name)
+			disowned = append(disowned, lane)
+		}
+	}
+	home.do(command.KindMended, &command.Mended{Era: home.Era().Number, Reclaimed: len(reached) == len(r.shards), Release: true})
+	return disowned
+}
+
+// seat registers a session of "room" wherever its home says.
+func (r *rig) seat(one report.Session) (command.Address, command.Room) {
+	home := r.shardOf("room", 0)
+	got := home.do(command.KindAssign, &command.Assign{Room: "room", Sessions: []report.Session{one}, Now: r.now, PanelFrom: 60})
+	if got.Room.Runs == nil {
+		got.Room.Runs = []command.Run{{Shard: home.id, Among: len(r.shards)}}
+	}
+	number := got.Places[0].Number
+	if panel.Has(one.ID, one.Role) && !got.Room.MayHavePanel(number) {
+		panic(fmt.Sprintf("%s is of the panel, whose questions leave out its lane %d", one.ID, number))
+	}
+	if number == 0 {
+		return got.Places[0].Address, got.Room
+	}
+	further := &command.Register{Lane: got.Room.Lane("room", number), Sessions: []report.Session{one}, Now: r.now, Floor: got.Room.Watermark}
+	return r.shards[got.Room.ShardOf(number)].do(command.KindRegister, further).Places[0].Address, got.Room
+}
+
+func (r *rig) inquire(at command.Address) command.Status {
+	outcome, _, err := command.NextOutcome(r.shards[at.Shard].apply(command.AppendPart(command.NewReports(nil), &command.Part{Address: at})))
+	return must(outcome, err).Status
+}
+
+// A room fills, with a panel if it gets large. Again and again its home goes back to some earlier entry.
+func TestAHomeThatWentBackKeepsEachSessionOfTheOtherShardsInItsPlace(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(40) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		r := newRig(2+rng.IntN(4), 1+rng.IntN(6), start, 20_000, shortRetention)
+		home, seats := r.shardOf("room", 0), map[report.Session]command.Address{}
+		var all []report.Session
+		earliest := len(home.log)
+		var eras []int
+		for range 3 {
+			for range rng.IntN(30) {
+				one := report.Session{ID: fmt.Sprint("s-", len(all)), Participant: "u", Role: []report.Role{report.Viewer, report.Viewer, report.Speaker}[rng.IntN(3)], JoinedAt: r.now}
+				seats[one], _ = r.seat(one)
+				all = append(all, one)
+				r.runTo(r.now + 500*rng.Int64N(2))
+			}
+			eras = r.rollBack(home, earliest+rng.IntN(len(home.log)-earliest+1), eras)
+			r.runTo(r.now + 1000)
+			if disowned := r.reclaim(t, home, r.shards...); len(disowned) > 0 {
+				t.Fatalf("seed %d: %+v are given up", seed, disowned)
+			}
+			rng.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+			for _, one := range all {
+				was, status := seats[one], r.inquire(seats[one])
+				seats[one], _ = r.seat(one)
+				if stays := status == command.Told; stays && seats[one] != was || !stays && (status != command.LostSession || was.Shard != home.id) {
+					t.Fatalf("seed %d: %s was at %+v, where it gets status %d, and is now at %+v", seed, one.ID, was, status, seats[one])
+				}
+			}
+		}
+		r.close()
+	}
+}
+
+// The vouch was false, and a shard was out of reach until the room had been made anew.
+func TestALaneThatItsRoomHasGoneOnWithoutTakesNoMoreReports(t *testing.T) {
+	t.Parallel()
+	r := newRig(2, 1, start, 20_000, shortRetention)
+	defer r.close()
+	home, entries := r.shardOf("room", 0), len(r.shardOf("room", 0).log)
+	guest := report.Session{ID: "guest", Participant: "u"}
+	r.seat(report.Session{ID: "host", Participant: "u"})
+	token, _ := r.seat(guest)
+	r.rollBack(home, entries, nil)
+	r.runTo(r.now + 1000)
+	var held command.Result
+	must(0, cborenc.Unmarshal(home.apply(command.Encode(command.KindAssign, &command.Assign{Room: "room", Sessions: []report.Session{guest}, Now: r.now})), &held))
+	if held.Refusal == nil || home.Withheld() == nil {
+		t.Fatal("the shard serves before it has asked the others")
+	}
+	r.reclaim(t, home, home)
+	r.seat(report.Session{ID: "newcomer", Participant: "u"})
+	r.reclaim(t, home, r.shards...)
+	if status := r.inquire(token); status != command.LostSession {
+		t.Errorf("a report that no room would read gets status %d", status)
+	}
+	if at, _ := r.seat(guest); r.inquire(at) != command.Told {
+		t.Error("the new token does not work")
+	}
+}
+
+// Release 5.0.0 applies the same log, and knows nothing of eras.
+func TestAVouchBeforeTheUpgradeIsCompleteChangesNothingInAShard(t *testing.T) {
+	t.Parallel()
+	r := newRigAt(placement.VersionOfRelease5, 1, 10, start, 20_000, shortRetention)
+	defer r.close()
+	first, _ := r.seat(report.Session{ID: "a", Participant: "u"})
+	r.rollBack(r.shards[0], len(r.shards[0].log), nil)
+	upgraded := r.shards[0].Settings()
+	upgraded.ClusterVersion, upgraded.MapVersion = placement.VersionOfRelease6, 2
+	r.shards[0].do(command.KindSettings, &upgraded)
+	r.shards[0].NextEntry(uint64(len(r.shards[0].log)+1), 1)
+	if next := r.register("next", report.Session{ID: "a", Participant: "u"}); next.Lane != first.Lane+1 {
+		t.Errorf("lane %d follows lane %d", next.Lane, first.Lane)
+	}
+}
