@@ -255,6 +255,10 @@ var mutants = map[string]mutant{
 		patch("server/erasure/repeat.go", "if !x.HasIDs() {", "if ofName {\nreturn nil\n}\nif !x.HasIDs() {"),
 		[]string{thorough, rig.Calm, "backup", "backup", "backup", "backup", rig.Calm}, check.Erased,
 	},
+	"lanes-not-reclaimed": {
+		patch("cluster/fanout/reclaim.go", "rooms[lane.Name.Room] = append(rooms[lane.Name.Room], lane)", "_ = lane"),
+		[]string{drilled, "rollback"}, check.Agreed,
+	},
 	"load-ignored": {
 		patch("cluster/placement/load.go", "return mean >= idleBytes &&", "return false &&"),
 		[]string{drilled, "lopsided"}, check.Balanced,

@@ -1,0 +1,52 @@
+# One shard goes back in time
+
+## The problem
+
+A vouch that gives data up takes some shards back, and leaves the others as they are. An independent test of what is kept found six bugs in that scene, among five nodes. All earlier tests had three nodes, where every shard goes back together.
+
+This is everything that outlives a shard's lost entries and refers to them.
+
+| what | who keeps it | what went wrong | now |
+| --- | --- | --- | --- |
+| further lanes and their sessions | the other shards. Only the home lists them | reports got 200 and were in no recording, and a renewal made a second session | the home reclaims them |
+| the home's id, in its further lanes' names and tombstones | the other shards | a new room got the id of an erased one, and its lanes were refused | ids skip ahead |
+| lane ids | tokens, and packs in the archive | a lost session looked erased, and a lost pack could pass for a new lane's | ids skip ahead, and a skipped one gets 401 |
+| which shard is a room's home, after growth | the later homes | a room could be made twice | a held shard does not say that a room belongs elsewhere |
+| sign-outs | every founding shard | a cookie worked again | the shard copies the others' |
+| the pages of its votes, and an index of its log | the votes' owners | found by reading: pages kept lost votes, and between regions a read waited for an index that the log no longer had | it owes every owner a notice, which names the era |
+| that a further lane's room was erased | the home | a repeat by hashes stopped at a later room of that id | the repeat goes on to its sweep |
+| that the shard is withheld | each node's file | votes were served regardless, and a damaged file withheld nothing | the shard's log has it, and every reader passes one check |
+| tombstones, the list of erasures, settings, and word to keep a home | other shards, logs and the map | nothing: each is repeated already | unchanged |
+
+A backup's shards are cut at different moments too, but the freeze keeps rooms from gaining further lanes or being erased meanwhile, and a restore ends all sign-ins. So a restore needs only the skip of the ids.
+
+## Options
+
+| option | why not, or why |
+| --- | --- |
+| take every shard back to the same time | It loses acknowledged reports that sound shards have, and needs a log that has been cut |
+| remove the lanes that no home lists | Simple, but it loses the same reports, and those that came since the vouch |
+| have a further lane ask its home before it takes reports | A call between shards on the hottest path |
+| give every lane an id from the clock, always | It needs no word of eras, but adds four bytes to each part of every entry, and cannot tell a lost session from an erased one |
+| mend only after a vouch that is known to lose data | A false vouch loses data too, and nobody knows |
+| **mend at the start of every era** | Chosen. The era is in each entry's term, so every copy begins it at the same entry, with no command to race against |
+
+A true vouch must restore service even if another shard stays down. So a shard serves after one try, and goes on asking the shard that it missed. If the vouch was false and the room has been made anew by then, the lane can no longer be listed, as its name has the old home's id. It is removed, and its clients renew their tokens. Renaming it would save its reports, but lanes' names are read without locks throughout, and its sessions may have a second place by then. A vouch that is known to lose data waits for every shard, so this cannot happen there.
+
+A home can also meet lanes of a later room than the one that it has. That proves that its own was erased in the lost entries, so it erases that and takes the later one. The repeat of the erasure then leaves the tombstone. Erasures wait until the home has heard all shards, or their sweep would take the later room's lanes for leftovers.
+
+## Wrong turns
+
+I first had a shard that went back check each of its own further lanes against its home. The repeat's sweep does that already, once it no longer stops early.
+A node with a damaged file was first to abstain for 30 s. If all files were damaged, the shard then served with nothing repeated. Such a node now takes any held shard for one that lost data.
+
+## Cost
+
+No report or ticket does more work, but for one atomic load in each read and one comparison for each entry. A further lane's head has two more times.
+After any vouch a shard serves up to 0.1 s and one round of calls later, 1 s more if a copy's node hangs, and 5 s more if another shard is down. It sends nothing for lanes that had no registration in the minute before the lost entries or since.
+The lanes that are made after a vouch or a restore have ids of six or seven bytes in place of one to three, in parts of about 96.
+
+## What is left
+
+A vouch before the upgrade to cluster version 8 is complete is not mended, as 5.0.0 applies the same log.
+If all founding shards go back together, as among three nodes, none remembers a sign-out that only the lost copies had.
