@@ -61,6 +61,8 @@ type Options struct {
 	WriteTrips func() time.Duration
 	// AwaitOwners has a shard tell some owners of its late reports, and returns those that it could not tell. Real shards need it.
 	AwaitOwners func(ctx context.Context, shard uint32, owners notice.Owners) notice.Owners
+	// LacksShard, if set, reports whether a shard that gives no answer is certain not to exist.
+	LacksShard func(ctx context.Context, shard uint32) bool
 	// MaxBytes and ShardBytes bound what waits or is in flight, in all and for one shard.
 	MaxBytes, ShardBytes int
 	// Linger is the longest that reports wait for others when no caller waits for them.

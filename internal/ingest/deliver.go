@@ -87,6 +87,11 @@ func (q *queue) propose(ctx context.Context, entry []byte, urgent bool, outcomes
 		}
 		q.awaitOwners(ctx, outcomes)
 		return nil
+	case q.batcher.options.LacksShard != nil && q.batcher.options.LacksShard(ctx, q.shard):
+		for i := range outcomes {
+			outcomes[i] = command.Outcome{Status: command.LostSession}
+		}
+		return nil
 	case apierr.Is(err, apierr.Unavailable), apierr.Is(err, apierr.Overloaded):
 		return err
 	}

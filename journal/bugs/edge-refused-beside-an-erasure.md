@@ -11,3 +11,5 @@
 **Test.** `TestAnEdgesSecretGivesNoOperatorsRights`.
 
 **Cost.** An edge that is taken over can leave such tombstones. They remove nothing that is stored, and only keep registrations out of a room or a name that an operator has erased.
+
+**Why a command of its own would not help.** It would have to take the edge's word on which sessions a lane kept out, just as this one does. And it gives an edge nothing that a registration does not. A tombstone keeps one session id of one participant out of one room, or takes its name. An edge can register that id first, for another participant or without a name, with the same effect and with no erasure at all. If the room is erased, registering it with an earlier `joined_at` leaves the very same tombstone.

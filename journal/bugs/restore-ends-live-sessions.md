@@ -11,3 +11,5 @@
 **Test.** `TestASessionThatARestoreHasLostGoesOnWithANewToken`.
 
 **Cost.** None. A client without a way to renew its token still stops.
+
+**The same kind.** A cluster that had grown since the backup gave out tokens for shards that the restored one lacks. Those got 503 for ever. They now get 401 once shard 0 confirms that there is no such shard, as a gateway's own map may merely be behind.

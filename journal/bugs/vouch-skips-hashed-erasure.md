@@ -12,4 +12,4 @@
 
 **Cost.** Each such erasure searches every shard for its ids.
 
-**What is left.** One that found only notes on expired sessions still looks like a 404 once its ids are rotated away.
+One that had found only notes on expired sessions was [mended later](notes-only-erasure-skipped.md).

@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"os"
 	"time"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
@@ -108,6 +109,7 @@ func (b *Backups) backUp(ctx context.Context, w io.Writer, open func(context.Con
 		Taken: began, FoundingShards: m.FoundingShards(), Cluster: m.Cluster, Origin: m.Origin(), TokenOrigin: m.Lineage.TokenOrigin, Members: m.Addresses(),
 		Founded: m.Lineage.Founded, RestoredFrom: backup.Source(m.Lineage.RestoredFrom), Erasures: erasures.Last,
 	}
+	manifest.Host, _ = os.Hostname() // which stays empty if the system does not say
 	if b.router.NeedsEdges != nil && b.router.NeedsEdges() {
 		manifest.Edges = 1
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
@@ -109,7 +110,7 @@ func (r *Router) Mended(ctx context.Context, id uint32, c *command.Mended) error
 
 // ExpectReclaimed fails unless some shards are running, and have heard from all the others since their last vouch.
 func (r *Router) ExpectReclaimed(ctx context.Context, shards []uint32) error {
-	if m, _ := r.cluster.Map(); m.ClusterVersion() < placement.VersionOfRelease6 {
+	if !r.knowsEras() {
 		return nil
 	}
 	for _, id := range shards {
@@ -122,6 +123,45 @@ func (r *Router) ExpectReclaimed(ctx context.Context, shards []uint32) error {
 		}
 	}
 	return nil
+}
+
+// LostFrom returns the earliest time after which the last vouch for any of some shards may have lost entries. With no shards it asks all.
+// It returns the greatest time if none has had a vouch.
+func (x *Erasures) LostFrom(ctx context.Context, shards []uint32) (int64, error) {
+	earliest := int64(math.MaxInt64)
+	if !x.router.knowsEras() {
+		return earliest, nil
+	}
+	if len(shards) == 0 {
+		shards = firstShards(x.router.cluster.Shards())
+	}
+	for _, id := range shards {
+		era, err := readInTime[shard.Era](ctx, x.router, id, eraMethod, struct{}{})
+		if err != nil {
+			return 0, err
+		}
+		if era.Latest > 0 {
+			earliest = min(earliest, era.LostFrom-lostMargin)
+		}
+	}
+	return earliest, nil
+}
+
+// LacksShard reports whether a shard is certain not to run, as when the cluster that gave out a token had grown since the backup.
+// This process's map may be behind. But every shard's log tells of an added shard before that takes a session.
+func (r *Router) LacksShard(ctx context.Context, id uint32) bool {
+	if int(id) < r.cluster.Shards() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, reclaimStep)
+	defer cancel()
+	first := <-scatter[shard.Votes](ctx, r, 1, votesMethod, shard.VotesQuestion{})
+	return first.err == nil && first.reply.Shards > 0 && int(id) >= first.reply.Shards
+}
+
+func (r *Router) knowsEras() bool {
+	m, _ := r.cluster.Map()
+	return m.ClusterVersion() >= placement.VersionOfRelease6
 }
 
 func eraOf(replica *shard.Shard, _ struct{}) (shard.Era, error) { return replica.Era(), nil }

@@ -57,6 +57,8 @@ type Backup struct {
 	// Origin is that of the backup's cluster, and Members are its last nodes, if those are known.
 	Origin  uint64
 	Members []string
+	// Host is as in its manifest.
+	Host string
 	// OtherNodes have had that cluster before, or a later restore of it. They may show that one runs, but not that it has stopped.
 	OtherNodes []string
 	// TokenOrigin is as in that cluster's placement.Lineage, and LaterTokenOrigin as in that of the last one to have replaced it.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"net"
+	"os"
 	"slices"
 	"strings"
 
@@ -30,11 +31,15 @@ func (h *Host) findPredecessor(ctx context.Context, backup *Backup) (Predecessor
 	members := backup.Members
 	running, unseen := slices.Sorted(maps.Keys(seen)), []string(nil)
 	barred, stopped := 0, 0
+	here, _ := os.Hostname()
+	elsewhere := backup.Host != "" && backup.Host != here
 	for i, presence := range h.config.Peers.Probe(ctx, members) {
 		switch addr := members[i]; {
 		case seen[addr] != nil:
 		case presence == rpc.Barred: // as when a rehearsal has keys of its own
 			running, barred = append(running, addr), barred+1
+		case elsewhere && onThisMachine(addr): // The address means another node here.
+			unseen = append(unseen, addr+" on "+backup.Host)
 		case slices.Contains(left, addr), presence == rpc.Closed && onThisMachine(addr):
 			stopped++
 		default:

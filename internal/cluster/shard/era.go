@@ -137,6 +137,11 @@ func (s *Shard) nextLaneID(now int64) uint64 {
 	return c.LastLane
 }
 
+// isLostID reports whether the shard's history has never given out a lane id.
+func (s *Shard) isLostID(id uint64) bool {
+	return id > s.counters.LastLane || s.counters.LostIDs.atOrBelow(id) != id
+}
+
 // whyUnknown tells a session that a vouch or a restore has lost from one that was erased or has expired. Its lane may be nil.
 // Only the first kind can go on, with the token that a new registration gives.
 func (s *Shard) whyUnknown(h *held, at command.Address) command.Status {
@@ -144,7 +149,7 @@ func (s *Shard) whyUnknown(h *held, at command.Address) command.Status {
 	switch {
 	case s.replaysBefore(erasFrom):
 	case h == nil:
-		lost = at.Lane > s.counters.LastLane || s.counters.LostIDs.atOrBelow(at.Lane) != at.Lane
+		lost = s.isLostID(at.Lane)
 	case !h.head.Erasing && !h.head.expired(s.counters.Timekeeper.LogTime):
 		// Only the slot of a session that is not seated can be vacant, and admits has then made the lane whole.
 		lost = int(at.Slot) >= h.lane.Len() || h.lane.Seated(at.Slot) || !h.lane.Roster().Vacant(at.Slot)

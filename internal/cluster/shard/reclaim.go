@@ -16,6 +16,9 @@ import (
 // A home that has gone back in time would leave those reports unread, and give their sessions a second place.
 // So it learns from the other shards which lanes have taken sessions since, and lists them again.
 
+// mostLanesSkipped is far more than a room can have on shards that are lost or out of reach. It bounds the work of one command.
+const mostLanesSkipped = 10_000
+
 // HoldingsQuestion names a shard, and a time after which it may have lost its log.
 type HoldingsQuestion struct {
 	For   uint32
@@ -157,7 +160,8 @@ func (s *Shard) homeFor(further *command.FurtherLane) (home *held, result comman
 	if home != nil {
 		lastUse = max(lastUse, home.head.Registered, home.head.began())
 	}
-	if err != nil || lastUse >= further.Began {
+	madeInLostEntries := s.isLostID(further.Name.Home&(1<<homeShardShift-1)) && further.Began > lastUse
+	if err != nil || !madeInLostEntries {
 		return nil, command.Result{Outdated: true}, err
 	}
 	if home != nil {
@@ -179,7 +183,8 @@ func (s *Shard) listLane(home *held, further *command.FurtherLane, unlisted int)
 	h, number := &home.head, further.Name.Number
 	h.LaneSize = cmp.Or(h.LaneSize, s.Settings().LaneSize, placement.DefaultLaneSize)
 	runs := s.runs(h)
-	if number < h.lanes() && (h.hasRetired(number) || (&command.Room{Runs: runs}).ShardOf(number) != further.Shard) {
+	taken := number < h.lanes() && (h.hasRetired(number) || (&command.Room{Runs: runs}).ShardOf(number) != further.Shard)
+	if taken || number > h.lanes()+mostLanesSkipped {
 		return false
 	}
 	// A lane before it has had no session, or is on a shard that is out of reach. Most rooms have that one where their first run leads.

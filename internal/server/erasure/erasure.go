@@ -61,6 +61,7 @@ type Rooms interface {
 	EraseUndoneRoom(ctx context.Context, room string, at int64, erased []command.ErasedSession) error
 	Identify(ctx context.Context, hashes eraser.Hashes, at int64) (eraser.Identified, error)
 	BarHashed(ctx context.Context, hashes eraser.Hashes, at int64) error
+	LostFrom(ctx context.Context, shards []uint32) (int64, error)
 	BuryAgain(ctx context.Context, sessions []command.ErasedSession, at int64) error
 	EraseQuotesAgain(ctx context.Context, room string, participant eraser.Hash, at int64) error
 }

@@ -30,6 +30,8 @@ type Owed struct {
 	TokenOrigin uint64 `cbor:",omitempty"`
 	// Doubt, if set, says why the erasures may be repeated only on the operator's word.
 	Doubt error `cbor:"-"`
+	// afterVouch says that the cluster has gone on since the erasures, as one that is restored has not.
+	afterVouch bool
 }
 
 // ReadLogs finds what a backup is owed in audit logs, and in the files that they were rotated into.

@@ -22,8 +22,9 @@ import (
 // That disk can be lost or rolled back, so it never shows that no erasure is lacking, as an audit log does.
 
 const (
-	// receiptsKeptFor is how old a snapshot may be, if its vouch is to undo no erasure for good.
-	receiptsKeptFor = 30 * 24 * time.Hour
+	// A receipt is kept until what its erasure took would have expired, and at least for leastKeptFor, as the retention may have been shortened.
+	// pastRetention covers the day for which an expired lane still takes reports.
+	leastKeptFor, pastRetention = 30 * 24 * time.Hour, 2 * 24 * time.Hour
 	// receiptName is the time and the number of the last erasure in the file.
 	receiptName = "%d-%d"
 )
@@ -80,7 +81,9 @@ func (r Receipts) entries() (all []audit.Entry) {
 	return all
 }
 
-func (r Receipts) dropBefore(oldest time.Time) {
+// DropNeedless removes those of the erasures that no snapshot can undo any more.
+func (r Receipts) DropNeedless(now time.Time, retention time.Duration) {
+	oldest := now.Add(-max(leastKeptFor, retention)).Add(-pastRetention)
 	r.each(func(path string, at time.Time) error {
 		if at.Before(oldest) {
 			return os.Remove(path)

@@ -47,7 +47,8 @@ func (m *Mender) recheck(ctx context.Context) {
 			}
 			continue
 		case !owed && time.Since(dropped) >= dropEvery:
-			m.Receipts.dropBefore(m.Eraser.Now().Add(-receiptsKeptFor))
+			cluster, _ := m.Eraser.List.Map()
+			m.Receipts.DropNeedless(m.Eraser.Now(), cluster.Settings.Retention)
 			dropped = time.Now()
 		}
 		gainedAt = time.Now()

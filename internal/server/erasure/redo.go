@@ -14,8 +14,8 @@ import (
 // If the shard that a vouch leaves behind has the list, only the audit logs show the erasures that it has missed.
 // If it is another shard, the list still has them, and nothing says which they are.
 
-// missedFor bounds how far behind such another shard's copy is. A cluster in which the shards are on different nodes has
-// one to spare, and so replaces an absent copy long before.
+// missedFor is how far behind such another shard is taken to have been, unless its era says that it was further.
+// A vouch before cluster version 8 leaves no word of that, and a later one replaces the word of the last.
 const missedFor = 24 * time.Hour
 
 // scope says which of the erasures that the list still has are repeated too.
@@ -55,15 +55,22 @@ func (e *Eraser) redo(ctx context.Context, logs *Statements, wanted scope, done 
 	if len(listed) > 0 {
 		logged = slices.DeleteFunc(logged, func(x audit.Entry) bool { return x.Erasure < listed[0].Erasure })
 	}
+	since := e.Now().Add(-missedFor).UnixMilli()
+	if wanted != onlyLost {
+		lostFrom, err := e.Rooms.LostFrom(ctx, e.Vouches.withheldShards())
+		if err != nil {
+			return err
+		}
+		since = min(since, lostFrom)
+	}
 	lost := lacking(listed, logged)
-	isLost, isLogged, since := identitiesOf(lost), identitiesOf(distinct(logged)), e.Now().Add(-missedFor).UnixMilli()
+	isLost, isLogged := identitiesOf(lost), identitiesOf(distinct(logged))
 	owed := slices.DeleteFunc(distinct(slices.Concat(listed, logged)), func(x Erasure) bool {
-		// One with neither ids nor sessions may have found nothing. It then left no tombstone, and a repeat would take what was registered after it.
-		confirmed := x.HasIDs() || len(x.Sessions) > 0
+		foundNoRoom := !x.HasIDs() && len(x.Sessions) == 0 && x.Hashes.Participant == eraser.Hash{}
 		inScope := x.At >= since && (wanted == allRecent || wanted == recentInLogs && isLogged[x.identity()])
-		return !confirmed || !isLost[x.identity()] && !inScope
+		return foundNoRoom || !isLost[x.identity()] && !inScope
 	})
-	if err := e.repeatAll(ctx, &Owed{Erasures: owed, UndoneBefore: math.MaxInt64}, done); err != nil {
+	if err := e.repeatAll(ctx, &Owed{Erasures: owed, UndoneBefore: math.MaxInt64, afterVouch: true}, done); err != nil {
 		return err
 	}
 	if len(lost) > 0 {

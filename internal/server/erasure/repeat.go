@@ -77,7 +77,7 @@ func (e *Eraser) repeatAll(ctx context.Context, owed *Owed, done *steps) error {
 	for _, inOrder := range bySubject(owed.Erasures) {
 		group.Go(func() error {
 			for _, erasure := range inOrder {
-				if err := e.repeat(ctx, erasure, owed.UndoneBefore, done); err != nil {
+				if err := e.repeat(ctx, erasure, owed, done); err != nil {
 					return err
 				}
 			}
@@ -108,21 +108,28 @@ func bySubject(erasures []Erasure) map[eraser.Hash][]Erasure {
 }
 
 // repeat buries an erasure's sessions, a command at a time, and then makes it again.
-func (e *Eraser) repeat(ctx context.Context, x Erasure, undoneBefore int64, done *steps) error {
+func (e *Eraser) repeat(ctx context.Context, x Erasure, owed *Owed, done *steps) error {
 	some := x
 	for some.Sessions = range tombstone.InParts(tombstone.InBuryingOrder(x.Sessions), fanout.BuriedAtOnce) {
 		if err := done.once(ctx, pieceOf(&some), func(ctx context.Context) error { return e.Rooms.BuryAgain(ctx, some.Sessions, x.At) }); err != nil {
 			return err
 		}
 	}
-	return done.once(ctx, piece{identity: x.identity()}, func(ctx context.Context) error { return e.eraseAgain(ctx, x, undoneBefore) })
+	return done.once(ctx, piece{identity: x.identity()}, func(ctx context.Context) error {
+		// One with neither ids nor sessions may have found nothing. It then left no tombstone, and a whole repeat would take what was registered after it.
+		if owed.afterVouch && !x.HasIDs() && len(x.Sessions) == 0 {
+			return e.repeatInNotes(ctx, &x)
+		}
+		return e.eraseAgain(ctx, x, owed.UndoneBefore)
+	})
 }
 
 func (e *Eraser) eraseAgain(ctx context.Context, x Erasure, undoneBefore int64) error {
 	inRoom, ofName := x.Hashes.Room != eraser.Hash{}, x.Hashes.Participant != eraser.Hash{}
 	if !x.HasIDs() {
 		found, err := e.Rooms.Identify(ctx, x.Hashes, x.At)
-		if err != nil || found.MadeSince {
+		// A later room may be one whose home a vouch has lost, tombstones and all. So only an erasure that met nothing ends here.
+		if err != nil || found.MadeSince && len(x.Sessions) == 0 {
 			return err
 		}
 		if inRoom && found.Room == "" || ofName && found.Participant == "" {
@@ -140,6 +147,18 @@ func (e *Eraser) eraseAgain(ctx context.Context, x Erasure, undoneBefore int64) 
 		return err
 	}
 	_, err := e.eraseInEachRoom(ctx, x.Participant, x.At, new(sessions))
+	return err
+}
+
+// repeatInNotes is for the erasure of a name that has neither ids nor sessions. If it found anything, that was notes on expired sessions.
+func (e *Eraser) repeatInNotes(ctx context.Context, x *Erasure) error {
+	found, err := e.Rooms.Identify(ctx, eraser.Hashes{Participant: x.Hashes.Participant}, x.At)
+	for _, q := range found.Quoting {
+		meant := x.Hashes.Room == eraser.Hash{} || x.Hashes.Room == eraser.HashOf(q.Room)
+		if err == nil && meant && q.From <= x.At {
+			err = e.Rooms.EraseQuotesAgain(ctx, q.Room, x.Hashes.Participant, x.At)
+		}
+	}
 	return err
 }
 

@@ -290,6 +290,14 @@ func (v *Vouches) Withheld(shard uint32) error {
 	return errRepeating
 }
 
+// withheldShards lists those of the vouches that are open. An edge has no Vouches.
+func (v *Vouches) withheldShards() []uint32 {
+	if v == nil {
+		return nil
+	}
+	return *v.withheld.Load()
+}
+
 // Withholds answers the leader of a shard that a vouch holds, who asks before it lets the shard serve.
 // A node that may have forgotten that vouch takes it for one that gave data up.
 func (v *Vouches) Withholds(ctx context.Context, shard *uint32) (_ bool, err error) {

@@ -159,7 +159,9 @@ func (f *gateway) serve(ctx context.Context, socket net.Listener, member *node.N
 	nodes := member.Route.Addresses
 	url := privateURL(socket.Addr(), f.tls != nil, nodes())
 	link := hub.NewLink(member.Route, member.Peers)
-	batcher := ingest.New(link, ingest.Options{Phase: link.Phase, WriteTrips: member.Route.WriteTrips, AwaitOwners: member.Router.AwaitOwners, Gateway: announceID(name + " " + url)})
+	batcher := ingest.New(link, ingest.Options{
+		Phase: link.Phase, WriteTrips: member.Route.WriteTrips, AwaitOwners: member.Router.AwaitOwners, LacksShard: member.Router.LacksShard, Gateway: announceID(name + " " + url),
+	})
 	defer batcher.Close()
 	state := &health{member: member, joined: time.Now()}
 	f.api.Rooms, f.api.Reports, f.api.Cluster, f.api.Ready = member.Rooms(), batcher, operated{member.Route, member}, state.ready

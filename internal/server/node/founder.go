@@ -76,7 +76,7 @@ func describeBackup(file io.ReaderAt, size int64, erasures []byte) (*membership.
 	refers, err := from.RefersToArchive()
 	return &membership.Backup{
 		Source: placement.Source(from.Source()), Origin: from.Origin, TokenOrigin: from.TokenOrigin, LaterTokenOrigin: owed.TokenOrigin,
-		Members: slices.Sorted(slices.Values(members)), OtherNodes: slices.Concat(from.Members, owed.NodesBeside),
+		Members: slices.Sorted(slices.Values(members)), Host: from.Host, OtherNodes: slices.Concat(from.Members, owed.NodesBeside),
 		Shards: from.Shards, FoundingShards: from.FoundingShards, Snapshot: from.Snapshot,
 		Needs: membership.Needs{Archive: refers, Edges: from.Edges}, Erasures: erasures,
 	}, err

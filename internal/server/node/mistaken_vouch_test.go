@@ -14,6 +14,7 @@ import (
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/cluster/shard/tombstone"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/server/erasure"
@@ -91,6 +92,10 @@ func afterAFalseVouch(t *testing.T) (_ *cluster, bringBack func()) {
 		}
 		return c.nodes[rolledBack].Ready() == nil && c.nodes[behind].Ready() == nil
 	})
+	c.eventually("the shards serve", func() bool {
+		_, err := c.nodes[rolledBack].Router.Stays(c.ctx, &scan.StaysQuestion{Participant: "nobody", Span: clock.Always, Limit: 1})
+		return err == nil
+	})
 	return c, func() { restart(absent) }
 }
 
@@ -120,6 +125,21 @@ func TestANodeThatAFalseVouchLeftOutRepeatsItsErasuresThoughItsLogIsAPipe(t *tes
 		named, err := c.export("named-room") // which a repeat can break off
 		return apierr.Is(gone, apierr.UnknownRoom) && err == nil && !strings.Contains(strings.Join(named, ""), "Kowalska")
 	})
+}
+
+// The erasure is listed, but was made after the snapshot and over a day before the operator repeats the list.
+func TestErasuresAreRepeatedBackToTheSnapshotOfAFalseVouch(t *testing.T) {
+	t.Parallel()
+	c, bringBack := afterAFalseVouch(t)
+	defer bringBack()
+	anna := annaIn("a")
+	c.listLostErasure("erased-room", func(at int64) []command.ErasedSession {
+		return []command.ErasedSession{tombstone.Describe("erased-room", &anna, at)}
+	}, nil)
+	later := *c.nodes[0].Eraser
+	later.Now = func() time.Time { return time.Now().Add(72 * time.Hour) }
+	check(t, c.asTold(func() error { return later.Redo(c.ctx, new(erasure.Statements), true) }))
+	c.expectWithout("erased-room", anna.Participant)
 }
 
 // The vouch has rolled back the room's shard, and not the one with the list. The node that could tell is gone for good.

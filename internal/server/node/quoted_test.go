@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/cluster/fanout"
+	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/cluster/shard/eraser"
 	"example.com/freezeframe/internal/server/auth"
 	"example.com/freezeframe/internal/server/erasure"
@@ -83,5 +84,26 @@ func TestARepeatByHashReachesANoteThatOutlivedTheSession(t *testing.T) {
 				t.Errorf("after the repeat in %q, room %s has the notes %q, and %s", step.in, room, notes, lines)
 			}
 		}
+	}
+}
+
+// The list has only its hashes, and it met no session. So it looks like an erasure that found nothing.
+func TestAfterAVouchAnErasureThatFoundOnlyNotesIsRepeated(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, node.Config{})
+	router := c.nodes[0].Router
+	c.staysOfAnna() // which waits for the index
+	for _, room := range []string{"erased", "spared"} {
+		c.send(room, report.Session{ID: "staying", Participant: "u-stays", Name: "Ben"})
+		ctx := fanout.WithSources(c.ctx)
+		must(c.service(0).Names(ctx, room))
+		fanout.Quote(ctx, room, "u-gone")
+		check(t, router.PutNote(ctx, room, "issued/1", []byte("Anna Kowalska")))
+	}
+	lost := command.ListedErasure{At: time.Now().UnixMilli() + 30_000, Room: eraser.HashOf("erased").String(), Participant: eraser.HashOf("u-gone").String()}
+	must(router.Erasures.ListErasures(c.ctx, &command.ListErasures{Erasures: []command.ListedErasure{lost}}))
+	check(t, c.nodes[0].Eraser.Redo(c.ctx, must(erasure.ReadStatements(c.auditLogs)), true))
+	if erased, spared := must(router.Notes(c.ctx, "erased", "")), must(router.Notes(c.ctx, "spared", "")); len(erased) != 0 || len(spared) != 1 {
+		t.Errorf("the rooms have the notes %q and %q", erased, spared)
 	}
 }

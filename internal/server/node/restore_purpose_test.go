@@ -123,6 +123,7 @@ func TestARestoreThatCannotSeeWhetherItsClusterRunsAsksWhatItIsFor(t *testing.T)
 	// This is the first one's twin: the new node sees the same of a cluster whose machine is gone.
 	expect("a replacement on a new machine", file, "", silent, asksForPurpose)
 	expect("the same, as it was told", file, placement.Replacement, silent, "takes tokens: true")
+	expect("a rehearsal on another machine, with the same loopback addresses", rewritten(t, file, func(m *backup.Manifest) { m.Host += "-other" }), "", node.Config{}, asksForPurpose)
 	expect("a replacement of a cluster that has stopped on this machine", file, "", node.Config{}, "takes tokens: true")
 }
 

@@ -72,5 +72,5 @@ func (c *cluster) backUpBy(write func(context.Context, io.Writer) error, w io.Wr
 
 // batcher sends reports through a node, and outwaits a stall as a client's retries would.
 func (c *cluster) batcher(node int) *ingest.Batcher {
-	return ingest.New(c.nodes[node].Route, ingest.Options{Timeout: patience, AwaitOwners: c.nodes[node].Router.AwaitOwners})
+	return ingest.New(c.nodes[node].Route, ingest.Options{Timeout: patience, AwaitOwners: c.nodes[node].Router.AwaitOwners, LacksShard: c.nodes[node].Router.LacksShard})
 }

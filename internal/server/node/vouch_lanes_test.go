@@ -210,6 +210,9 @@ func TestAVouchThatTakesOneShardBackLeavesTheShardsAgreed(t *testing.T) {
 	for _, room := range []string{gone, remade, reused, elsewhere} {
 		erased[room] = r.eraseRoom(room)
 	}
+	r.join(made, "unnamed", 1) // in the home lane, before there is another
+	check(t, r.eraseAsOperator(made, r.guests[made][0].session.Participant))
+	time.Sleep(2 * time.Millisecond)
 	for _, room := range []string{grown, made, remade, reused, elsewhere} {
 		r.join(room, "kept", 9)
 	}
@@ -229,6 +232,7 @@ func TestAVouchThatTakesOneShardBackLeavesTheShardsAgreed(t *testing.T) {
 		r.renew(room, slices.Concat(r.guests[room], erased[room])...)
 		r.report(room, 1, r.guests[room]...)
 		r.expectRecorded(room)
+		r.expectWithout(room, "Name unnamed")
 		for _, g := range erased[room] {
 			if stays := must(r.nodes[0].Router.Stays(r.ctx, &scan.StaysQuestion{Participant: g.session.Participant, Span: clock.Always, Limit: 1})); len(stays.List) > 0 {
 				t.Errorf("an erased session is served: %+v", stays.List[0])
@@ -263,7 +267,10 @@ func TestASessionThatARestoreHasLostGoesOnWithANewToken(t *testing.T) {
 		r.report(room, 1, r.guests[room]...)
 		r.expectRecorded(room)
 	}
-	if _, _, err := ingesttest.Save(r.ctx, r.batcher, token, call{opened: time.Now().UnixMilli()}.reports(1, 1, 2)); !apierr.Is(err, apierr.UnknownRoom) {
-		t.Errorf("the token of an erased room gets %v", err)
+	ofAddedShard := command.Address{Shard: 4, Lane: 1, Check: 1}
+	for at, want := range map[command.Address]apierr.Code{token: apierr.UnknownRoom, ofAddedShard: apierr.Unauthorized} {
+		if _, _, err := ingesttest.Save(r.ctx, r.batcher, at, call{opened: time.Now().UnixMilli()}.reports(1, 1, 2)); !apierr.Is(err, want) {
+			t.Errorf("the token %+v gets %v, and not %s", at, err, want)
+		}
 	}
 }

@@ -34,6 +34,8 @@ type Manifest struct {
 	Cluster uint64   `json:"cluster,omitzero,string"`
 	Origin  uint64   `json:"origin,omitzero,string"`
 	Members []string `json:"members,omitempty"`
+	// Host names the machine that took the backup, which loopback addresses mean. Releases before 6.0.0 do not say.
+	Host string `json:"host,omitzero"`
 	// TokenOrigin is set if the cluster's tokens name another origin than its own.
 	TokenOrigin uint64 `json:"token_origin,omitzero,string"`
 	// Founded, in Unix ms, is zero for a cluster that was founded before release 4.0.0, and RestoredFrom unless it was founded from a backup.
