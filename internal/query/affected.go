@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,8 +21,15 @@ import (
 	"example.com/freezeframe/internal/lib/panics"
 )
 
-// roomsAtOnce is how many of an incident's rooms are read together.
-const roomsAtOnce = 16
+const (
+	// roomsAtOnce is how many of an incident's rooms are read together, and pagesAtOnce how many pages of one room.
+	roomsAtOnce, pagesAtOnce = 16, 3
+	// For one page, a lane reads up to laneBudget seconds of tracks, and all of a room's lanes up to pageBudget.
+	// A page is then short, so that other questions get their turns between those of a long list.
+	laneBudget, pageBudget = 250_000, 2_000_000
+)
+
+var errEstimatedList = apierr.New(apierr.Unavailable, "some of this room's copies could only estimate who was hit; try again later in the upgrade")
 
 // Affected is everybody whom an incident hit.
 type Affected struct {
@@ -33,32 +43,68 @@ type Affected struct {
 type AffectedRoom struct {
 	Room   string
 	People []timeline.Loser
-	status verdict.Status
+	// Compared counts the people who watched then, or were hit.
+	Compared int
+	status   verdict.Status
+}
+
+// listing is the making of one incident's list. It takes steps of a bounded cost, as many as the incident needs.
+type listing struct {
+	*Service
+	of     *incident.Incident
+	blamed fault.Fault
+	votes  Relays // may be nil
+	// stepWait is how long one step may take, or 0 for as long as the whole may.
+	stepWait time.Duration
+}
+
+func (d *Service) listingOf(i *incident.Incident, stepWait time.Duration) *listing {
+	l := &listing{Service: d, of: i, stepWait: stepWait}
+	l.blamed.Span = clock.Span{From: i.Start, To: cmp.Or(i.End, max(i.Through, i.Start)+incident.LullMs)}
+	switch {
+	case i.Side == verdict.Sender:
+		l.blamed.Senders = []string{i.Culprit}
+	case i.Tag != "":
+		l.blamed.Tag, l.blamed.Value, l.blamed.Inbound = i.Tag, i.Value, i.Cause == verdict.Downlink || i.Cause == verdict.Device
+	default:
+		l.blamed.Relay = i.Culprit
+	}
+	if d.relays != nil {
+		l.votes = &sharedVotes{Relays: d.relays, kept: map[votesKey]*keptVotes{}}
+	}
+	return l
+}
+
+func (l *listing) step(ctx context.Context) (context.Context, context.CancelFunc) {
+	if l.stepWait == 0 {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, l.stepWait)
 }
 
 // Affected lists who lost time to an incident. It fails if any of its rooms is out of reach.
 func (d *Service) Affected(ctx context.Context, i *incident.Incident) (*Affected, error) {
-	end := cmp.Or(i.End, max(i.Through, i.Start)+incident.LullMs)
-	blamed := fault.Fault{Span: clock.Span{From: i.Start, To: end}}
-	search := &roomSearch{Service: d, fault: blamed.Span, rooms: map[string]bool{}, late: map[string]bool{}}
-	own, err := search.ownRooms(ctx, i, &blamed)
-	if err == nil && i.Side != verdict.Sender {
-		err = search.addVoteless(ctx, &blamed)
-	}
-	if err == nil && i.Side != verdict.Sender && !blamed.Inbound {
-		err = search.addAudiences(ctx, blamed.Span)
-	}
+	return d.AffectedInSteps(ctx, i, 0)
+}
+
+// AffectedInSteps is Affected for a caller who waits for as long as the list grows. It fails once one step has taken stepWait.
+func (d *Service) AffectedInSteps(ctx context.Context, i *incident.Incident, stepWait time.Duration) (*Affected, error) {
+	l := d.listingOf(i, stepWait)
+	search, err := l.findRooms(ctx)
 	if err != nil {
 		return nil, err
 	}
-	rooms := slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(own), maps.Keys(search.rooms)))))
+	rooms := slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(search.own), maps.Keys(search.rooms)))))
 	all := &Affected{Status: i.Status, Rooms: make([]AffectedRoom, len(rooms))}
 	reading, ctx := errgroup.WithContext(ctx)
 	reading.SetLimit(roomsAtOnce)
 	for n, room := range rooms {
 		reading.Go(func() (err error) {
 			defer panics.Panic("the list of the affected", &err)
-			all.Rooms[n], err = d.affectedIn(ctx, room, i, blamed)
+			all.Rooms[n], err = l.in(ctx, room)
+			if apierr.Is(err, apierr.UnknownRoom) { // It has been erased since the incident was judged.
+				all.Rooms[n], err = AffectedRoom{Room: room, status: verdict.Revised}, nil
+			}
 			return err
 		})
 	}
@@ -67,7 +113,7 @@ func (d *Service) Affected(ctx context.Context, i *incident.Incident) (*Affected
 	}
 	// A room that only had some other trouble at the time has no say in the list's status.
 	all.Rooms = slices.DeleteFunc(all.Rooms, func(r AffectedRoom) bool {
-		_, isOwn := slices.BinarySearch(own, r.Room)
+		_, isOwn := slices.BinarySearch(search.own, r.Room)
 		return !isOwn && len(r.People) == 0
 	})
 	if all.Status == verdict.Provisional {
@@ -82,39 +128,83 @@ func (d *Service) Affected(ctx context.Context, i *incident.Incident) (*Affected
 	return all, nil
 }
 
-func (d *Service) affectedIn(ctx context.Context, room string, i *incident.Incident, blamed fault.Fault) (AffectedRoom, error) {
-	toll, status, err := d.victimsIn(ctx, room, i, blamed)
-	switch {
-	case apierr.Is(err, apierr.UnknownRoom):
-		// It has been erased since the incident was judged.
-		return AffectedRoom{Room: room, status: verdict.Revised}, nil
-	case err != nil:
-		return AffectedRoom{}, err
-	}
-	return AffectedRoom{room, toll.Losers(), status}, nil
+// victimsOf is one room's part of an incident's list.
+func (d *Service) victimsOf(ctx context.Context, room string, i *incident.Incident) (AffectedRoom, error) {
+	return d.listingOf(i, 0).in(ctx, room)
 }
 
-func (d *Service) victimsIn(ctx context.Context, room string, i *incident.Incident, blamed fault.Fault) (*timeline.Toll, verdict.Status, error) {
-	span := fault.Aftermath(blamed.Span)
-	v, err := d.visit(ctx, room, View{Span: span})
+// in lists the victims in one room. To find the room's faults is one step, and each page is another.
+func (l *listing) in(ctx context.Context, room string) (none AffectedRoom, _ error) {
+	searching, cancel := l.step(ctx)
+	defer cancel()
+	if err := outOfTime(searching); err != nil {
+		return none, err
+	}
+	span := fault.Aftermath(l.blamed.Span)
+	v, err := l.visit(searching, room, View{Span: span})
 	if err != nil {
-		return nil, "", err
+		return none, err
+	}
+	othersOf := v.others
+	v.others = func(reads clock.Span) *others {
+		o := othersOf(reads)
+		o.relays = l.votes
+		return o
 	}
 	settled := v.watchStatus(span.Widen(searchMargin, searchMargin))
 	s, err := v.look(withSearch | withEverybodysFault)
 	if err != nil {
-		return nil, "", err
+		return none, err
 	}
 	found, _, err := s.faults()
 	if err != nil {
-		return nil, "", err
+		return none, err
 	}
-	toll, err := v.toll(s, &timeline.TollQuestion{Span: span, Faults: withRivals(i, blamed, &found), Victims: true})
+	q := &timeline.TollQuestion{Span: span, Faults: withRivals(l.of, l.blamed, &found), Victims: true}
+	if err := v.completeToll(s, q); err != nil {
+		return none, err
+	}
+	v.round = func() (context.Context, context.CancelFunc) { return l.step(ctx) }
+	toll, err := v.victims(q, q.SlotsFor(min(laneBudget, pageBudget/int64(max(1, s.lanes)))))
 	if err != nil {
-		return nil, "", err
+		return none, err
 	}
 	status, err := settled()
-	return toll, status, err
+	return AffectedRoom{Room: room, People: toll.Losers(), Compared: timeline.Distinct(toll.People), status: status}, err
+}
+
+// victims asks for all the pages of a toll. The first says how many there are.
+func (v *visit) victims(q *timeline.TollQuestion, slotsInPage int) (*timeline.Toll, error) {
+	q.Budget = math.MaxInt64 // A lane of release 5.0.0 knows no pages, and then reads all whom it nominates.
+	pageFrom := func(first int) (*timeline.Toll, error) {
+		paged := *q
+		paged.Page = &timeline.Page{First: first, Next: first + slotsInPage}
+		toll, err := v.askToll(&paged)
+		if err == nil && toll.Estimated {
+			return nil, errEstimatedList
+		}
+		return toll, err
+	}
+	all, err := pageFrom(0)
+	if err != nil {
+		return nil, err
+	}
+	var adding sync.Mutex
+	pages, failed := errgroup.WithContext(context.Background())
+	pages.SetLimit(pagesAtOnce)
+	for first, slots := slotsInPage, all.Slots; first < slots && failed.Err() == nil; first += slotsInPage {
+		pages.Go(func() (err error) {
+			defer panics.Panic("the list of the affected", &err)
+			page, err := pageFrom(first)
+			if err == nil {
+				adding.Lock()
+				defer adding.Unlock()
+				all.People, all.Victims = append(all.People, page.People...), append(all.Victims, page.Victims...)
+			}
+			return err
+		})
+	}
+	return all, pages.Wait()
 }
 
 // withRivals returns an incident's fault, and then those of a room's that compete with it. The room's others are the incident itself, and say whom it reached there.

@@ -25,26 +25,37 @@ const (
 type roomSearch struct {
 	*Service
 	fault clock.Span
+	// own has, in order, the rooms that the incident is about.
+	own []string
 	// rooms has those that votes have named, and late those of them that reported behind the relay's watermark.
 	rooms, late map[string]bool
 }
 
-// ownRooms says in a fault whom an incident blames, and returns in order the rooms that the incident is about.
-func (s *roomSearch) ownRooms(ctx context.Context, i *incident.Incident, blamed *fault.Fault) ([]string, error) {
+// findRooms is a listing's first step.
+func (l *listing) findRooms(ctx context.Context) (_ *roomSearch, err error) {
+	ctx, cancel := l.step(ctx)
+	defer cancel()
+	i, blamed := l.of, &l.blamed
+	s := &roomSearch{Service: l.Service, fault: blamed.Span, rooms: map[string]bool{}, late: map[string]bool{}}
 	switch {
 	case i.Side == verdict.Sender:
-		blamed.Senders = []string{i.Culprit}
-		return []string{i.Room}, nil
+		s.own = []string{i.Room}
+		return s, nil
 	case i.Tag != "":
-		blamed.Tag, blamed.Value, blamed.Inbound = i.Tag, i.Value, i.Cause == verdict.Downlink || i.Cause == verdict.Device
-		if err := s.addRoomsOn(ctx, cohort.IDOf(i.Tag, i.Value).AsRelay(), blamed.Span); err != nil {
-			return nil, err
+		if err = s.addRoomsOn(ctx, cohort.IDOf(i.Tag, i.Value).AsRelay(), blamed.Span); err == nil {
+			s.own, err = s.RoomsHit(ctx, i)
 		}
-		return s.RoomsHit(ctx, i)
+	default:
+		err = s.addRoomsOn(ctx, blamed.Relay, blamed.Span.Widen(incident.LullMs, 0))
+		s.own = slices.Sorted(maps.Keys(s.rooms))
 	}
-	blamed.Relay = i.Culprit
-	err := s.addRoomsOn(ctx, blamed.Relay, blamed.Span.Widen(incident.LullMs, 0))
-	return slices.Sorted(maps.Keys(s.rooms)), err
+	if err == nil {
+		err = s.addVoteless(ctx, blamed)
+	}
+	if err == nil && !blamed.Inbound {
+		err = s.addAudiences(ctx, blamed.Span)
+	}
+	return s, err
 }
 
 // addRoomsOn adds the rooms that were counted under a relay during a span.

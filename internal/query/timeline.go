@@ -34,6 +34,8 @@ type visit struct {
 	id   string
 	grid timeline.Grid
 	ask  rounds
+	// round gives the context of one round. It is ctx, unless each has a deadline of its own.
+	round func() (context.Context, context.CancelFunc)
 	// others returns the other rooms on the relays, so that a shared episode gets the blame that its tickets do.
 	others func(clock.Span) *others
 	// panelFrom is the service's.
@@ -75,10 +77,13 @@ func (d *Service) visitGrid(ctx context.Context, room string, grid timeline.Grid
 		return nil, err
 	}
 	v := &visit{ctx: ctx, id: room, grid: grid, panelFrom: d.panelFrom}
+	v.round = func() (context.Context, context.CancelFunc) { return ctx, func() {} }
 	v.others = func(reads clock.Span) *others {
 		return &others{ctx: ctx, relays: d.relays, cohorts: d.cohorts, room: room, reads: reads, read: map[relayvote.Want][]relayvote.Tally{}}
 	}
 	v.ask = func(q *scan.Question) (*scan.Answer, error) {
+		ctx, cancel := v.round()
+		defer cancel()
 		answer, err := opened.Ask(ctx, q)
 		if err != nil {
 			return nil, err

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -38,11 +37,14 @@ func (v *visit) refine(s *sight, m timeline.Media, byRelay bool) (timeline.Media
 	if q := s.UnlistedQuestion(&s.census); q != nil && !s.flooded && !s.InventsTracks() {
 		// A lost sender's own reports tell a crash from leaving.
 		lost := slices.Concat(s.Removal.Senders, s.lostDuring(q.Span.Widen(searchMargin, 0), s.Senders()))
-		toll, err := v.askToll(s, q, slices.Compact(slices.Sorted(slices.Values(lost))))
+		if err := v.addSenders(s, q, slices.Compact(slices.Sorted(slices.Values(lost)))); err != nil {
+			return m, err
+		}
+		toll, err := v.askToll(q)
 		if err != nil {
 			return m, err
 		}
-		m.AddUnlisted(v.grid, &s.census, cmp.Or(toll, new(timeline.Toll)))
+		m.AddUnlisted(v.grid, &s.census, toll)
 	}
 	return m, nil
 }

@@ -72,10 +72,17 @@ func jointStatus(a, b verdict.Status) verdict.Status {
 }
 
 // toll says who was hit in a span, and by which fault. It completes a question that has those two, and puts it to the lanes.
-func (v *visit) toll(s *sight, q *timeline.TollQuestion) (_ *timeline.Toll, err error) {
+func (v *visit) toll(s *sight, q *timeline.TollQuestion) (*timeline.Toll, error) {
+	if err := v.completeToll(s, q); err != nil {
+		return nil, err
+	}
+	return v.askToll(q)
+}
+
+func (v *visit) completeToll(s *sight, q *timeline.TollQuestion) (err error) {
 	q.Grid, err = timeline.SummaryGrid(q.Span)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	q.Everybody, q.Budget = s.count != nil, tollBudget/int64(max(1, s.lanes))
 	senders, streams := tolledStreams(s.series, q.Faults)
@@ -85,30 +92,35 @@ func (v *visit) toll(s *sight, q *timeline.TollQuestion) (_ *timeline.Toll, err 
 		streams[i].Airtime = s.Hearsay[streams[i].Stream]
 	}
 	q.Streams = streams
-	return v.askToll(s, q, senders)
+	return v.addSenders(s, q, senders)
 }
 
-// askToll gives a question the reports of some senders, and puts it to the lanes.
-func (v *visit) askToll(s *sight, q *timeline.TollQuestion, senders []string) (_ *timeline.Toll, err error) {
+// addSenders gives a question the reports of some senders.
+func (v *visit) addSenders(s *sight, q *timeline.TollQuestion, senders []string) (err error) {
 	q.Senders = make([][]byte, q.Parts())
 	for part := range q.Senders {
 		var all scan.Accounts
 		for some := range slices.Chunk(senders, sendersAtOnce) {
 			accounts, err := v.addAirtimes(s, q.Streams, some, q.Part(part))
 			if err != nil {
-				return nil, err
+				return err
 			}
 			all = append(all, accounts...)
 		}
 		if q.Senders[part], err = marshalSenders(all, senders, mostSendersBytes/len(q.Senders)); err != nil {
-			return nil, err
+			return err
 		}
 	}
+	return nil
+}
+
+// askToll gives the toll of nobody if no lane was in use.
+func (v *visit) askToll(q *timeline.TollQuestion) (*timeline.Toll, error) {
 	answer, err := v.ask(&scan.Question{Toll: q})
 	if err != nil {
 		return nil, err
 	}
-	return answer.Toll, nil
+	return cmp.Or(answer.Toll, new(timeline.Toll)), nil
 }
 
 // marshalSenders encodes the accounts of as many of some senders as fit, from the first on.

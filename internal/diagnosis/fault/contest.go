@@ -198,6 +198,18 @@ func (c *Contest) Reached(fault int, v *Viewer) bool {
 	return len(f.Senders) > 0 || len(f.Feeds) > 0 || c.reaches(fault, v, "")
 }
 
+// MayGet reports whether a fault has any ground on which it could get a loss of a viewer's.
+func (c *Contest) MayGet(fault int, v *Viewer) bool {
+	f := &c.faults[fault]
+	fedThrough := func(feed Feed) bool {
+		return slices.ContainsFunc(v.Stints, func(s Stint) bool { return s.Relay == feed.Relay })
+	}
+	claims := func(claim Claim) bool {
+		return claim.Participant == v.Participant || !claim.Alone && fedThrough(claim.Feed)
+	}
+	return len(f.Senders) > 0 || c.reaches(fault, v, "") || slices.ContainsFunc(f.Feeds, fedThrough) || slices.ContainsFunc(f.Claims, claims)
+}
+
 // giveAdjoining gives a run of one sender's losses that no ticket claims to a fault that has some of that sender's next to it, on better grounds.
 // If nobody has the run, it must be brief or lie in that fault's aftermath. If a fault reaches it, it must be too brief to show that.
 func (c *Contest) giveAdjoining(shares []Share) {

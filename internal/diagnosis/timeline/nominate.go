@@ -97,7 +97,8 @@ func newNominator(q *TollQuestion, sessions int) *nominator {
 }
 
 func (n *nominator) concerns(slot uint32) bool {
-	return int(slot) < len(n.attendees) && (n.skipped == nil || !n.skipped[slot])
+	onPage := n.Page == nil || n.Page.First <= int(slot) && int(slot) < n.Page.Next
+	return onPage && int(slot) < len(n.attendees) && (n.skipped == nil || !n.skipped[slot])
 }
 
 // skipListed leaves out those who cannot have had a gap, as they never took in nothing after they had taken in something.
@@ -163,7 +164,7 @@ func (n *nominator) read(set *summary.Set) {
 			}
 		}
 	})
-	if n.Unlisted || n.Everybody {
+	if !n.goesBySigns() {
 		return
 	}
 	var on []clock.Span
@@ -224,8 +225,14 @@ func (n *nominator) finish(a *attendee) {
 			n.nominate(a, nomination{Span: gap, marked: gap})
 		}
 	}
-	if n.Everybody {
+	switch {
+	case n.Page != nil && !n.contest.MayGet(0, &a.Viewer):
+		a.nominations = nil
+		return
+	case n.Everybody:
 		n.nominate(a, nomination{Span: stay})
+	case n.Page != nil:
+		n.nominate(a, nomination{Span: n.Span})
 	}
 	// Some browsers book nothing that the windows could mark.
 	for i := range n.Faults {

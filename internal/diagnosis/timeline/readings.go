@@ -14,7 +14,7 @@ import (
 
 // A host's outage nominates a whole keynote, and reading a million sessions takes a minute of CPU for each fault. So where a lane's nominations
 // are over its budget, those that look alike in the windows share a reading: a few are read, and the others are taken to have lost as those did.
-// journal/one-reader.md has what that costs and how exact it is.
+// That is for totals alone, and never for a list of people. journal/one-reader.md has what that costs and how exact it is.
 
 const (
 	// A nomination is read with the reports of baselineMs before it, which show what was usual, and of bookedMs after it.
@@ -105,10 +105,20 @@ type nominee struct {
 	*nomination
 }
 
+// reportTracks is what a report costs to read beside its tracks.
+const reportTracks = 4
+
+// SlotsFor returns how many slots a Page may have, if a lane is to read about so many seconds of tracks for it.
+func (q *TollQuestion) SlotsFor(budget int64) int {
+	// Sessions are stored in pages of sixteen, and few take in more than a gallery's tracks.
+	const storedTogether, mostTracks = 16, 64
+	each := int64(reportTracks+min(len(q.Streams), mostTracks)) * q.Span.Widen(baselineMs, bookedMs).Length() / second
+	return storedTogether * int(max(1, budget/each/storedTogether))
+}
+
 // costOf is about how many seconds of tracks it takes to read a nomination.
 func (n *nominator) costOf(who nominee) int64 {
 	a := &n.attendees[who.slot]
-	const reportTracks = 4 // what a report costs beside its tracks
 	return int64(reportTracks+bits.OnesCount64(uint64(a.visits[0].streams|who.streams))) * n.ends(a, who.nomination).Length() / second
 }
 
@@ -123,7 +133,7 @@ func (n *nominator) chooseReadings() (readings []*ownAccount, shared bool) {
 		}
 	}
 	var classes [][]nominee
-	if n.Everybody || cost <= n.Budget {
+	if n.Everybody || n.Page != nil || cost <= n.Budget {
 		classes = slices.Collect(slices.Chunk(all, 1))
 	} else {
 		classes = n.classesOf(all)

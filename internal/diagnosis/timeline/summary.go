@@ -85,12 +85,8 @@ func SummaryGrid(span clock.Span) (Grid, error) {
 
 // SetToll fills in the counts. The toll's first faults are the episodes.
 func (s *Summary) SetToll(t *Toll, grid Grid, episodes []verdict.Shared) {
-	distinct := func(hashes []uint64) int {
-		slices.Sort(hashes)
-		return len(slices.Compact(hashes))
-	}
 	costOf := func(fault int) Cost { return Cost{t.ByFault[fault].Affected, t.ByFault[fault].LostMs} }
-	s.People, s.AffectedPeople, s.Totals = distinct(t.People), distinct(t.Affected), t.All
+	s.People, s.AffectedPeople, s.Totals = Distinct(t.People), Distinct(t.Affected), t.All
 	s.Estimated = t.Estimated
 	s.Steps, s.Unshared = Steps{grid, t.WatchedMs, t.LostMs}, costOf(len(t.ByFault)-1)
 	for i, e := range episodes {

@@ -30,10 +30,15 @@ type TollQuestion struct {
 	Budget int64 `cbor:",omitempty"`
 	// Victims asks for those who lost time to the first fault, in place of all the totals.
 	Victims bool
+	// Page narrows the Victims to those in some of each lane's slots. Every session there that the first fault can have reached is then read.
+	Page *Page `cbor:",omitempty"`
 	// Unlisted asks for only what sessions lost while they listed no track, and the totals may then lack those who lost nothing.
 	// A lane of release 4.0.0 knows it by its old name.
 	Unlisted bool `cbor:"Reconnections,omitempty"`
 }
+
+// Page is the slots from First up to Next.
+type Page struct{ First, Next int }
 
 // Aired is a stream, and what its sender says of it.
 type Aired struct {
@@ -70,6 +75,8 @@ type Toll struct {
 	ByFault []Totals
 	ByTag   map[string]*TagToll
 	Victims []Victim
+	// Slots answers a question with a Page. It is how many the fullest lane has. People then has those of the page who watched or were hit.
+	Slots int `cbor:",omitempty"`
 }
 
 // TagToll is the totals of each value of a tag, unless there are too many.
@@ -87,7 +94,7 @@ type Victim struct {
 
 // Merge adds the toll of other lanes. It may keep parts of it.
 func (t *Toll) Merge(o *Toll) {
-	t.All, t.Estimated = t.All.Plus(o.All), t.Estimated || o.Estimated
+	t.All, t.Estimated, t.Slots = t.All.Plus(o.All), t.Estimated || o.Estimated, max(t.Slots, o.Slots)
 	if t.Hit == nil {
 		t.Hit = o.Hit
 	} else {
@@ -139,6 +146,12 @@ func (t *TagToll) add(value string, totals Totals) {
 	if len(t.Values) > mostTagValues {
 		*t = TagToll{TooMany: true}
 	}
+}
+
+// Distinct counts the different ones among some hashes. It reorders them.
+func Distinct(hashes []uint64) int {
+	slices.Sort(hashes)
+	return len(slices.Compact(hashes))
 }
 
 // Loser is a person who lost time to a fault.

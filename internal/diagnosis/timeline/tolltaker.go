@@ -50,9 +50,12 @@ func (q *TollQuestion) Part(i int) clock.Span {
 
 func (q *TollQuestion) partOf(at int64) int { return int((at - q.around().From) / partMs) }
 
+// goesBySigns reports whether the windows' signs of trouble say who is read.
+func (q *TollQuestion) goesBySigns() bool { return !q.Unlisted && !q.Everybody && q.Page == nil }
+
 // Need returns what the question reads of a lane's windows.
 func (q *TollQuestion) Need() *summary.Need {
-	need := &summary.Need{Hurts: !q.Unlisted && !q.Everybody}
+	need := &summary.Need{Hurts: q.goesBySigns()}
 	need.Add(clock.Span{From: q.around().From - window.Blur, To: q.Span.To + TollReadsAfter}, q.around())
 	return need
 }
@@ -77,6 +80,9 @@ type Settle func(_ Senders, _ Revisit, late func() error) (*Toll, error)
 func (q *TollQuestion) Read(lane Lane, sets []*summary.Set) Settle {
 	r := lane.Roster()
 	t := &tollTaker{nominator: newNominator(q, r.Len()), toll: &Toll{ByFault: make([]Totals, len(q.Faults)+1)}}
+	if q.Page != nil {
+		t.toll.Slots = r.Len()
+	}
 	sets = summary.Within(sets, q.Need().Ends)
 	if onlyGaps := q.Unlisted && !q.Everybody && len(q.Streams)+len(q.Faults) == 0; onlyGaps {
 		t.skipListed(sets)
@@ -150,9 +156,9 @@ func (t *tollTaker) settle(senders Senders, revisit Revisit, late func() error) 
 		}
 		lost := t.byFault(shares)
 		switch {
-		case t.Victims && len(lost[0]) > 0:
-			t.toll.Victims = append(t.toll.Victims, Victim{Participant: a.Participant, Lost: lost[0]})
-		case !t.Victims && a.present:
+		case t.Victims:
+			t.list(a, lost[0])
+		case a.present:
 			byTags[a.Tags] = byTags[a.Tags].Plus(t.count(a, lost))
 		}
 	}
@@ -237,6 +243,16 @@ func (q *TollQuestion) spread(steps []int64, span clock.Span) int64 {
 		steps[step] += q.Grid.Between(step, step+1).Intersect(span).Length()
 	}
 	return span.Length()
+}
+
+// list adds a session to a toll of victims, given what it lost to the first fault.
+func (t *tollTaker) list(a *attendee, lost []clock.Span) {
+	if len(lost) > 0 {
+		t.toll.Victims = append(t.toll.Victims, Victim{Participant: a.Participant, Lost: lost})
+	}
+	if tookPart := len(lost) > 0 || a.watchedMs > 0; tookPart && t.Page != nil {
+		t.toll.People = append(t.toll.People, xxhash.Sum64String(a.Participant))
+	}
 }
 
 // count adds a session to the totals.

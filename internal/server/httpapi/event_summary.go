@@ -13,12 +13,17 @@ import (
 	"example.com/freezeframe/internal/query"
 )
 
-// aftermathWait is for the questions that go through everybody in an event or an incident. Nobody is on the line for those.
-const aftermathWait = 15 * time.Second
+// These are for the questions that go through everybody in an event or an incident. Nobody is on the line for those.
+const (
+	// aftermathWait is for a summary, and for each step of a list of people, so that a list that lacks a shard is soon refused.
+	aftermathWait = 15 * time.Second
+	// listWait is for all of a list. A million people take some minutes of a small cluster's share of cores for pages.
+	listWait = 30 * time.Minute
+)
 
 // exportWhole runs such a question in an export's turn, so that it holds up no ticket or timeline.
-func (s *Server) exportWhole(c *call, queue string, answer func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(c.Context(), max(aftermathWait, s.TicketWait))
+func (s *Server) exportWhole(c *call, queue string, wait time.Duration, answer func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(c.Context(), wait)
 	defer cancel()
 	return s.gates.exports.pass(ctx, queue, func() error { return answer(ctx) })
 }
@@ -29,7 +34,7 @@ func (s *Server) summary(w http.ResponseWriter, c *call) error {
 	if err := cmp.Or(badRoom, badSpan); err != nil {
 		return err
 	}
-	return s.exportWhole(c, room, func(ctx context.Context) error {
+	return s.exportWhole(c, room, max(aftermathWait, s.TicketWait), func(ctx context.Context) error {
 		summary, err := s.service.Summary(ctx, room, span)
 		if err != nil {
 			return err
@@ -43,13 +48,18 @@ func (s *Server) affected(w http.ResponseWriter, c *call) error {
 	if err != nil {
 		return err
 	}
-	return s.exportWhole(c, id, func(ctx context.Context) error {
-		found, err := s.findIncident(ctx, id)
+	stepWait, control := max(aftermathWait, s.TicketWait), http.NewResponseController(w)
+	_ = control.SetWriteDeadline(time.Now().Add(listWait + stallLimit))
+	return s.exportWhole(c, id, listWait, func(ctx context.Context) error {
+		finding, cancel := context.WithTimeout(ctx, stepWait)
+		defer cancel()
+		found, err := s.findIncident(finding, id)
 		if err != nil {
 			return err
 		}
 		c.subject.Room, c.subject.From, c.subject.To, c.subject.Detail = found.Room, found.Start, found.End, found.ID
-		affected, err := s.service.Affected(ctx, found)
+		affected, err := s.service.AffectedInSteps(ctx, found, stepWait)
+		_ = control.SetWriteDeadline(time.Now().Add(2 * stallLimit))
 		if err != nil {
 			return err
 		}
