@@ -63,7 +63,7 @@ func (d *Service) affordableEpisodes(ctx context.Context, room string, span cloc
 	if err != nil {
 		return nil, false, err
 	}
-	if !s.Affords(s.Stretches(s.senders)) {
+	if !s.Affords(s.Stretches(s.senders, s.Leads())) {
 		return nil, false, nil
 	}
 	found, alone, err := s.faults()

@@ -28,7 +28,10 @@ const surveysAfter = relayvote.ChronicSeconds*1000 + readsAfter
 
 // faults returns what the room's tickets say of the sight's span, and whether some were judged without the other rooms on their relays.
 func (s *sight) faults() (_ rules.Faults, alone bool, _ error) {
-	stretches, leads := s.leads()
+	stretches, leads, err := s.leads()
+	if err != nil {
+		return rules.Faults{}, false, err
+	}
 	heard, expired, audience := make([][]rules.Testimony, len(stretches)), make([]bool, len(stretches)), s.MostViewers()
 	panel, searched := s.jurorsPanel(audience), s.span.Widen(searchMargin, searchMargin)
 	var mu sync.Mutex
@@ -46,7 +49,7 @@ func (s *sight) faults() (_ rules.Faults, alone bool, _ error) {
 					return err
 				}
 			}
-			inquiry := rules.Inquiry{Room: heeding(s.ctx, room), Span: stretch, Audience: audience, Thorough: s.needs&withEverybodysFault != 0, Panel: panel}
+			inquiry := rules.Inquiry{Room: heeding(s.ctx, room), Span: stretch, Audience: audience, Thorough: s.thorough(), Panel: panel}
 			inquiry.OthersAround = func(span clock.Span) relayvote.Others {
 				o := s.others(span.Widen(readsBefore, surveysAfter).Intersect(rules.Reads(searched).Widen(readsBefore, 0)))
 				mu.Lock()
@@ -63,22 +66,28 @@ func (s *sight) faults() (_ rules.Faults, alone bool, _ error) {
 			return err
 		})
 	}
-	err := searches.Wait()
+	err = searches.Wait()
 	found := rules.FaultsIn(slices.Concat(heard...))
 	found.Shared = slices.DeleteFunc(found.Shared, func(t rules.Testimony) bool { return !s.span.Overlaps(clock.Span{From: t.Start, To: t.End}) })
 	return found, slices.Contains(expired, true) || slices.ContainsFunc(consulted, func(o *others) bool { return o.gap != nil }), err
 }
 
 // leads returns the stretches to search, and the leads that are known of each. A room that is too large for a headcount gets most of its own from the windows.
-func (s *sight) leads() (stretches []clock.Span, leads [][]*rules.Lead) {
+func (s *sight) leads() (stretches []clock.Span, leads [][]*rules.Lead, _ error) {
 	if s.count != nil {
-		return timeline.InStretches(s.count.Leads(), s.span)
+		stretches, leads = timeline.InStretches(s.count.Leads(), s.span)
+		return stretches, leads, nil
 	}
-	stretches, further := s.Stretches(s.senders), s.Leads()
+	unlisted, err := s.unlisted()
+	if err != nil {
+		return nil, nil, err
+	}
+	further := append(s.Leads(), s.UnconnectedLeads(unlisted, s.thorough())...)
+	stretches = s.Stretches(s.senders, further)
 	for _, stretch := range stretches {
 		leads = append(leads, slices.DeleteFunc(slices.Clone(further), func(l *rules.Lead) bool { return !stretch.Contains(l.Span.From) }))
 	}
-	return stretches, leads
+	return stretches, leads, nil
 }
 
 // foresee returns a room that has the seconds of a stretch, and its senders' reports. It takes a round if the sight's steps are longer.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -154,7 +155,7 @@ func (d *Service) roomTimeline(ctx context.Context, key timelineKey) (t timeline
 		s.SetMissing(&t.Media, &s.census)
 		return err
 	})
-	t.EpisodesOmitted = !s.Affords(s.Stretches(s.senders))
+	t.EpisodesOmitted = !s.Affords(s.Stretches(s.senders, s.Leads()))
 	if !t.EpisodesOmitted {
 		var found rules.Faults
 		found, t.OtherRoomsMissing, err = s.faults()
@@ -188,6 +189,8 @@ type sight struct {
 	named []string
 	// flooded says that the crowd leaves out a session, whose reports are too dear to read.
 	flooded bool
+	// unlisted is tollUnlisted, which both the rows and the search need.
+	unlisted func() (*timeline.Toll, error)
 	// room is for a search for shared episodes.
 	room      foreseen
 	ctx       context.Context //nolint:containedctx // it is its visit's
@@ -209,6 +212,8 @@ const (
 	withoutHeadcount
 )
 
+func (s *sight) thorough() bool { return s.needs&withEverybodysFault != 0 }
+
 // look takes one round on a large room. It takes a second if the lanes do not all watch the same few senders, and more if a sender
 // who makes no reports was lost. A small room's headcount takes two or three.
 func (v *visit) look(need needs) (*sight, error) {
@@ -224,7 +229,7 @@ func (v *visit) look(need needs) (*sight, error) {
 	series := crowd.Cells.Series()
 	s := &sight{Crowd: timeline.NewCrowd(v.grid, &q.Cells, series), cells: q.Cells, series: series, span: v.grid.Span, extent: answer.Extent, watermark: answer.Watermark, room: foreseen{rounds: v.ask.projected("")}, others: v.others}
 	s.ctx, s.needs, s.flooded, s.lanes = v.ctx, need, answer.Flooded, answer.Lanes-answer.Resting
-	s.panelFrom = v.panelFrom
+	s.panelFrom, s.unlisted = v.panelFrom, sync.OnceValues(func() (*timeline.Toll, error) { return v.tollUnlisted(s) })
 	if answer.Census != nil {
 		s.census = *answer.Census
 	}
@@ -301,7 +306,7 @@ func (d *Service) episodes(ctx context.Context, room string, span clock.Span, vi
 	if err != nil {
 		return nil, err
 	}
-	need := withSearch
+	need := withSearch | withCensus
 	if viewers {
 		need |= withEverybodysFault
 	}

@@ -34,19 +34,25 @@ func (v *visit) refine(s *sight, m timeline.Media, byRelay bool) (timeline.Media
 		}
 		m = s.WithSeconds(s.senders, seconds, answer).Media(s.senders, byRelay)
 	}
-	if q := s.UnlistedQuestion(&s.census); q != nil && !s.flooded && !s.InventsTracks() {
-		// A lost sender's own reports tell a crash from leaving.
-		lost := slices.Concat(s.Removal.Senders, s.lostDuring(q.Span.Widen(searchMargin, 0), s.Senders()))
-		if err := v.addSenders(s, q, slices.Compact(slices.Sorted(slices.Values(lost)))); err != nil {
-			return m, err
-		}
-		toll, err := v.askToll(q)
-		if err != nil {
-			return m, err
-		}
+	toll, err := s.unlisted()
+	if err == nil {
 		m.AddUnlisted(v.grid, &s.census, toll)
 	}
-	return m, nil
+	return m, err
+}
+
+// tollUnlisted says what those of a large room lost who listed no track. It takes no round if they are few.
+func (v *visit) tollUnlisted(s *sight) (*timeline.Toll, error) {
+	q := s.UnlistedQuestion(&s.census, s.thorough())
+	if q == nil || s.flooded || s.InventsTracks() {
+		return new(timeline.Toll), nil
+	}
+	// A lost sender's own reports tell a crash from leaving.
+	lost := slices.Concat(s.Removal.Senders, s.lostDuring(q.Span.Widen(searchMargin, 0), s.Senders()))
+	if err := v.addSenders(s, q, slices.Compact(slices.Sorted(slices.Values(lost)))); err != nil {
+		return nil, err
+	}
+	return v.askToll(q)
 }
 
 // countEveryone gives a sight its headcount, unless the room is too large for one.

@@ -3,18 +3,16 @@ package query
 import (
 	"slices"
 
-	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/rules"
 	"example.com/freezeframe/internal/diagnosis/timeline"
-	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/window"
 )
 
-// mostRejoinedMs bounds the reports of the senders who are read again. It is an hour of ten.
-const mostRejoinedMs = 36_000_000
+// mostReadWholeMs bounds the reports of the senders who are read again. It is an hour of ten.
+const mostReadWholeMs = 36_000_000
 
 // followCrashes tells an estimate what neither its counts nor any one session's reports show of a sender whose app has died.
-// It takes no round for a room that is being watched, and whose lost senders have each kept their session.
+// It takes no round for a room that is being watched, and whose lost senders have each gone on reporting in one session.
 func (v *visit) followCrashes(s *sight) (err error) {
 	if s.flooded || s.InventsTracks() {
 		return nil
@@ -26,19 +24,19 @@ func (v *visit) followCrashes(s *sight) (err error) {
 		}
 		s.NoteRemoval(q, answer)
 	}
-	s.Rejoined, err = v.rejoined(s)
+	s.Whole, err = v.readWhole(s)
 	return err
 }
 
-// rejoined returns when the streams of the lost senders who began a session were off, as a verdict reads it.
-// By itself, a new session excuses the seconds before it, in which the old one may still have been dead with its tracks on.
-func (v *visit) rejoined(s *sight) (map[window.Stream][]clock.Span, error) {
+// readWhole reads, as a verdict does, the lost senders of whom no one session's reports on the grid say enough.
+// A new session excuses the seconds before it, in which the old one may still have been dead with its tracks on. And a silent one may have had them on or off.
+func (v *visit) readWhole(s *sight) (map[window.Stream]timeline.Whole, error) {
 	ends := timeline.SenderReads(v.grid)
 	newcomers := slices.DeleteFunc(s.Senders(), func(sender string) bool {
 		return !slices.ContainsFunc(s.senders, func(u timeline.Uplink) bool { return u.Participant == sender && ends.Contains(u.Joined) })
 	})
-	lost := s.lostDuring(s.span, newcomers)
-	lost = lost[:min(int64(len(lost)), mostRejoinedMs/ends.Length())]
+	lost := slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.lostDuring(s.span, newcomers), s.LostUnheard(s.senders)))))
+	lost = lost[:min(int64(len(lost)), mostReadWholeMs/ends.Length())]
 	if len(lost) == 0 {
 		return nil, nil
 	}
@@ -46,15 +44,15 @@ func (v *visit) rejoined(s *sight) (map[window.Stream][]clock.Span, error) {
 	if err != nil {
 		return nil, err
 	}
-	offOf, off := episode.SourcesOf(answer.Accounts).Off, map[window.Stream][]clock.Span{}
+	wholeOf, whole := timeline.WholeOf(answer.Accounts, ends), map[window.Stream]timeline.Whole{}
 	for i := range s.series {
 		if err := outOfTime(v.ctx); err != nil {
 			return nil, err
 		}
 		stream := s.series[i].Stream
-		if _, known := off[stream]; !known && slices.Contains(lost, stream.From) {
-			off[stream] = offOf(stream)
+		if _, known := whole[stream]; !known && slices.Contains(lost, stream.From) {
+			whole[stream] = wholeOf(stream)
 		}
 	}
-	return off, nil
+	return whole, nil
 }

@@ -124,7 +124,11 @@ func (t *Testimony) suspectsAlike(o *Testimony) bool {
 func (t *Testimony) beside(contest *fault.Contest) bool {
 	var rest clock.Span
 	var restMs, allMs int64
-	for _, sender := range t.Senders {
+	lostOf := t.Senders
+	if hadNoConnection(t.lead) && len(lostOf) == 0 {
+		lostOf = []string{""}
+	}
+	for _, sender := range lostOf {
 		lost := Loss{Span: t.span()}
 		lost.From = sender
 		for _, s := range contest.Divide(&fault.Viewer{Stints: []fault.Stint{{Span: t.span(), Relay: t.lead.Relay}}}, []Loss{lost}) {

@@ -49,6 +49,9 @@ func (j *jury) examine(who juror) (said []Testimony, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(ticket.findings) == 0 && v.End > v.Start && hadNoConnection(lead) {
+		return []Testimony{j.testifyUnconnected(ticket, v, who)}, nil
+	}
 	// A ticket judges only its worst episodes, so one on all the time after an open lead could pass over the lead's own.
 	// What goes on where the counts show nothing, as after a crash, therefore gets a ticket of its own.
 	if until := ticket.lostUntil(lead); lead.Open && until > lead.Span.To+episode.LullMs {

@@ -7,7 +7,6 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/rules"
-	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/window"
 )
 
@@ -39,8 +38,8 @@ type Crowd struct {
 	more    [][]window.Series // those that are not shown
 	// Hearsay has what viewers were told of the streams whose senders make no reports.
 	Hearsay map[window.Stream]episode.Airtime
-	// Rejoined has when the streams were off whose senders began a session, by all of their sessions together.
-	Rejoined map[window.Stream][]clock.Span
+	// Whole has the streams of the lost senders who began a session or fell silent.
+	Whole map[window.Stream]Whole
 	// Removal is set if the grid begins while many have no track of senders whom they lost before it.
 	Removal Removal
 	// worstSeconds has, for the long steps whose seconds were read, each stream on each relay as if all the step were like its worst second.
@@ -176,6 +175,9 @@ func (c *Crowd) MomentQuery(senders []Uplink) *window.Query {
 		case off:
 			moment.Off = append(moment.Off, stream[0].Stream)
 		case unheard:
+			if sending.vanishedIn(0) {
+				moment.Sending = append(moment.Sending, stream[0].Stream)
+			}
 			continue
 		}
 		for i := 0; i < len(stream) && sending.unmade[0] && len(relays) < maxListedSessions; i++ {

@@ -22,6 +22,8 @@ const (
 	joinMs = 5 * second
 	// A session that takes in nothing is nominated for longestGapMs at most. It may be in a lobby, and a longer fault nominates it by itself.
 	longestGapMs = 120 * second
+	// A session that has yet to take in anything is nominated once that has lasted for connectingMs. It may have no connection.
+	connectingMs = 4 * second
 	// switchShowsMs before a track goes off, its viewers' windows may already show that.
 	switchShowsMs = 1500
 	// mostEntries bounds a lane's nominations and visits for one question, at about 200 MB.
@@ -60,12 +62,15 @@ type nomination struct {
 	marked  clock.Span
 	streams streamSet
 	hurt    uint64
+	// unserved says that the session had yet to take in anything.
+	unserved bool
 	// reading says what was lost: its own, or that of a nomination like it.
 	reading *ownAccount
 }
 
 func (n *nomination) join(o *nomination) {
 	n.Span, n.marked, n.streams, n.hurt = n.Cover(o.Span), n.marked.Cover(o.marked), n.streams|o.streams, n.hurt|o.hurt
+	n.unserved = n.unserved || o.unserved
 }
 
 // nominator goes through a lane's windows once.
@@ -101,11 +106,14 @@ func (n *nominator) concerns(slot uint32) bool {
 	return onPage && int(slot) < len(n.attendees) && (n.skipped == nil || !n.skipped[slot])
 }
 
-// skipListed leaves out those who cannot have had a gap, as they never took in nothing after they had taken in something.
+// skipListed leaves out those who cannot have had a gap, as they took in nothing only while they connected.
 // That is nearly everybody, and takes a small part of what their visits would.
 func (n *nominator) skipListed(sets []*summary.Set) {
-	type bounds struct{ firstFull, lastEmpty int64 }
-	bySlot := slices.Repeat([]bounds{{clock.Always.To, clock.Always.From}}, len(n.attendees))
+	type bounds struct {
+		firstFull, lastEmpty int64
+		empty                clock.Span
+	}
+	bySlot := slices.Repeat([]bounds{{firstFull: clock.Always.To, lastEmpty: clock.Always.From}}, len(n.attendees))
 	for _, set := range sets {
 		set.Watching.Near(n.around(), func(run *summary.Interval) bool {
 			if int(run.Slot) >= len(bySlot) {
@@ -114,14 +122,14 @@ func (n *nominator) skipListed(sets []*summary.Set) {
 			if b := &bySlot[run.Slot]; len(set.Shapes[run.ID].Streams) > 0 {
 				b.firstFull = min(b.firstFull, run.From)
 			} else {
-				b.lastEmpty = max(b.lastEmpty, run.From)
+				b.lastEmpty, b.empty = max(b.lastEmpty, run.From), b.empty.Cover(run.Span())
 			}
 			return true
 		})
 	}
 	n.skipped = make([]bool, len(bySlot))
 	for slot, b := range bySlot {
-		n.skipped[slot] = b.lastEmpty < b.firstFull
+		n.skipped[slot] = b.lastEmpty < b.firstFull && b.empty.Length() <= connectingMs
 	}
 }
 
@@ -212,18 +220,24 @@ func (n *nominator) finish(a *attendee) {
 	slices.SortFunc(a.visits, func(x, y visit) int {
 		return cmp.Or(cmp.Compare(x.From, y.From), cmp.Compare(x.To, y.To), cmp.Compare(x.relay, y.relay), cmp.Compare(x.streams, y.streams))
 	})
-	var stay clock.Span
+	var stay, unserved clock.Span
 	tookIn := clock.Always.From
 	for _, v := range a.visits {
 		stay = stay.Cover(v.Span)
 		a.AddStint(v.Span, v.relay)
 		// Only the reports tell a lost connection, or a sender whose tracks were removed, from a room in which nobody sends.
 		gap := v.Intersect(clock.Span{From: tookIn - second, To: tookIn + longestGapMs})
-		if v.streams != 0 {
+		switch {
+		case v.streams != 0:
 			tookIn = max(tookIn, v.To)
-		} else if !gap.Empty() {
+		case tookIn == clock.Always.From:
+			unserved = unserved.Cover(v.Span)
+		case !gap.Empty():
 			n.nominate(a, nomination{Span: gap, marked: gap})
 		}
+	}
+	if unserved.Length() > connectingMs {
+		n.nominate(a, nomination{Span: unserved, marked: unserved, unserved: true})
 	}
 	switch {
 	case n.Page != nil && !n.contest.MayGet(0, &a.Viewer):

@@ -34,7 +34,11 @@ type sending struct {
 	steps []airing
 	// paused and unmade have an entry for each second. They say that a pause can show in it, and that the camera made few frames or none.
 	paused, unmade []bool
+	// vanished, unless it is nil, has one too. It says that the sender had the track on when they were last heard.
+	vanished []bool
 }
+
+func (s sending) vanishedIn(second int64) bool { return s.vanished != nil && s.vanished[second] }
 
 func (s sending) in(step int) airing {
 	if s.steps == nil {
@@ -50,6 +54,14 @@ func (c *Crowd) sending(stream window.Stream, senders []Uplink) (s sending) {
 		u := Uplink{Participant: stream.From, Reports: make([]int, c.grid.Steps()), Off: map[string][]clock.Span{stream.Track: told.Off}}
 		senders = append(slices.Clip(senders), u)
 	}
+	for _, span := range c.Whole[stream].Vanished {
+		if s.vanished == nil {
+			s.vanished = make([]bool, seconds.Steps())
+		}
+		for at, end := seconds.touching(span); at < end; at++ {
+			s.vanished[at] = true
+		}
+	}
 	var live []bool
 	for i := range senders {
 		u := &senders[i]
@@ -57,14 +69,15 @@ func (c *Crowd) sending(stream window.Stream, senders []Uplink) (s sending) {
 			continue
 		}
 		pauses, sends := u.Off[stream.Track]
-		if together, known := c.Rejoined[stream]; known {
-			pauses, sends = together, true
+		// A session that does not say what it sent leaves that to its viewers.
+		if whole, known := c.Whole[stream]; known && u.Session != "" && len(u.Off) > 0 {
+			pauses, sends = whole.Off, true
 		}
 		if !sends {
 			continue
 		}
 		if s.steps == nil {
-			s = sending{make([]airing, c.grid.Steps()), make([]bool, seconds.Steps()), make([]bool, seconds.Steps())}
+			s.steps, s.paused, s.unmade = make([]airing, c.grid.Steps()), make([]bool, seconds.Steps()), make([]bool, seconds.Steps())
 			live = make([]bool, seconds.Steps())
 		}
 		for _, span := range u.Unmade[stream.Track] {
@@ -141,7 +154,9 @@ func (c *Crowd) judge(series *window.Series, cell window.Cell, s sending) viewin
 	case off:
 		excusedMs = troubledMs
 	case unheard:
-		excusedMs = cell.QuietMs
+		if excusedMs = cell.QuietMs; s.vanished != nil && c.msOf(step, s.vanished) > 0 {
+			excusedMs = 0
+		}
 	case partlyOff:
 		excusedMs = min(troubledMs, c.watchedIn(cell, s.paused))
 	}
@@ -248,7 +263,7 @@ func (c Crowd) WithSeconds(senders []Uplink, q *window.Query, answer *window.Ans
 				excusedMs := int64(0)
 				if s.paused != nil && s.paused[int64(step)*seconds+cell.Step] {
 					excusedMs = cell.HitMs + cell.QuietMs
-				} else if s.in(step) == unheard {
+				} else if s.in(step) == unheard && !s.vanishedIn(int64(step)*seconds+cell.Step) {
 					excusedMs = cell.QuietMs
 				}
 				// A second's count stands for all of the step.

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/rules"
 	"example.com/freezeframe/internal/diagnosis/symptom"
 	"example.com/freezeframe/internal/lane/account"
@@ -37,6 +38,13 @@ func (p *Person) SetReports(accounts []account.Account, losses []rules.Loss) {
 		p.Streams = append(p.Streams, *streams[key])
 		for step, ms := range streams[key].LostMs {
 			fold(&p.LostMs[step], ms, highest)
+		}
+	}
+	for i := range accounts {
+		for _, loss := range episode.WithoutConnection(&accounts[i]) {
+			for step, end := p.touching(loss.Span); step < end; step++ {
+				fold(&p.LostMs[step], report.N(p.Between(step, step+1).Intersect(loss.Span).Length()), highest)
+			}
 		}
 	}
 }

@@ -45,6 +45,10 @@ type class struct {
 	marked, watched, throughout streamSet
 	// length and hurt are on a scale that grows coarser.
 	length, hurt int
+	// unserved says that it had yet to take in anything. Whether it could connect depends on the relay and the time, which it then has.
+	unserved bool
+	relay    string
+	began    int64
 }
 
 // anchor is the time by which a nomination is held against others.
@@ -60,10 +64,11 @@ func scaled(seconds int64) int { return int(math.Log(float64(1+seconds)) / math.
 
 // coarse is the class whatever the fault and the streams.
 func (c class) coarse() class {
+	coarse := class{length: c.length, hurt: c.hurt, unserved: c.unserved, relay: c.relay}
 	if c.throughout != c.watched {
-		return class{length: c.length, hurt: c.hurt, watched: 1}
+		coarse.watched = 1
 	}
-	return class{length: c.length, hurt: c.hurt}
+	return coarse
 }
 
 func (n *nominator) classOf(a *attendee, nom *nomination) class {
@@ -72,6 +77,9 @@ func (n *nominator) classOf(a *attendee, nom *nomination) class {
 		if f := &n.Faults[i]; !f.Private && f.Span.Overlaps(nom.anchor()) {
 			c.firstFault, c.lastFault = cmp.Or(c.firstFault, i+1), i+1
 		}
+	}
+	if nom.unserved {
+		c.unserved, c.relay, c.began = true, a.RelayAt(nom.From), nom.From/attemptsMs
 	}
 	near := nom.anchor().Widen(2*second, 0)
 	for _, v := range a.visits {

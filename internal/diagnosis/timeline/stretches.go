@@ -15,9 +15,9 @@ const (
 	longestStretch = 900 * second
 )
 
-// Stretches returns, in order, the only parts of the grid in which a shared episode can lie.
+// Stretches returns, in order, the only parts of the grid in which a shared episode can lie, given the leads that no cell shows.
 // Searching an hour second by second costs many times more than the rest of its timeline.
-func (c *Crowd) Stretches(senders []Uplink) []clock.Span {
+func (c *Crowd) Stretches(senders []Uplink, leads []*rules.Lead) []clock.Span {
 	troubled, seconds := make([]bool, c.grid.Steps()), c.grid.Step/second
 	for _, stream := range slices.Concat(c.streams, c.more) {
 		sending := c.sending(stream[0].Stream, senders)
@@ -44,7 +44,7 @@ func (c *Crowd) Stretches(senders []Uplink) []clock.Span {
 			}
 		}
 	}
-	for _, l := range c.Leads() {
+	for _, l := range leads {
 		for step, end := c.grid.touching(l.Span); step < end; step++ {
 			troubled[step] = true
 		}

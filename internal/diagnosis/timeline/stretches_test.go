@@ -33,7 +33,7 @@ func hourOf(t *testing.T, relays int, hit func(step int64) bool) *Crowd {
 
 func TestStretchesSkipBackgroundTroubleAndJoinNeighbours(t *testing.T) {
 	crowd := hourOf(t, 100, func(step int64) bool { return step == 0 || step == 100 || step == 104 })
-	got, want := crowd.Stretches(nil), []clock.Span{{From: 0, To: 10_000}, {From: 495_000, To: 530_000}}
+	got, want := crowd.Stretches(nil, nil), []clock.Span{{From: 0, To: 10_000}, {From: 495_000, To: 530_000}}
 	if !slices.Equal(got, want) || !crowd.Affords(got) {
 		t.Errorf("got %v, afforded: %v; want %v", got, crowd.Affords(got), want)
 	}
@@ -46,7 +46,7 @@ func TestAnHourIsSearchedOnlyIfItsRoomIsSmallAndItsTroubleRare(t *testing.T) {
 		want         bool
 	}{{24, 150, true}, {100, 150, false}, {24, 75, false}} {
 		crowd := hourOf(t, c.relays, func(step int64) bool { return 5*step%c.everySeconds == 0 })
-		if got := crowd.Stretches(nil); crowd.Affords(got) != c.want {
+		if got := crowd.Stretches(nil, nil); crowd.Affords(got) != c.want {
 			t.Errorf("%+v: got %v", c, got)
 		}
 	}
@@ -54,7 +54,7 @@ func TestAnHourIsSearchedOnlyIfItsRoomIsSmallAndItsTroubleRare(t *testing.T) {
 
 func TestEndlessTroubleIsSearchedPieceByPiece(t *testing.T) {
 	next := int64(0)
-	for _, s := range hourOf(t, 1, func(int64) bool { return true }).Stretches(nil) {
+	for _, s := range hourOf(t, 1, func(int64) bool { return true }).Stretches(nil, nil) {
 		if s.From != next || s.Empty() || s.Length() > longestStretch {
 			t.Fatalf("the stretch after %d is %v", next, s)
 		}

@@ -51,7 +51,7 @@ type Totals struct {
 	// Sessions reported in the span, and Affected of them lost time.
 	Sessions int `json:"sessions" cbor:"1,keyasint"`
 	Affected int `json:"affected_sessions" cbor:"2,keyasint"`
-	// WatchedMs is the time in which they took in any stream, and LostMs the part in which picture or speech was missing or broke up.
+	// WatchedMs is the time in which they took in any stream or could not connect, and LostMs the part in which picture or speech was missing or broke up.
 	WatchedMs int64 `json:"watched_ms" cbor:"3,keyasint"`
 	LostMs    int64 `json:"lost_ms" cbor:"4,keyasint"`
 }
@@ -75,6 +75,8 @@ type Toll struct {
 	ByFault []Totals
 	ByTag   map[string]*TagToll
 	Victims []Victim
+	// Unconnected answers a question on the Unlisted. It is in order of time.
+	Unconnected []Attempts `cbor:",omitempty"`
 	// Slots answers a question with a Page. It is how many the fullest lane has. People then has those of the page who watched or were hit.
 	Slots int `cbor:",omitempty"`
 }
@@ -101,6 +103,9 @@ func (t *Toll) Merge(o *Toll) {
 		add(t.Hit, o.Hit)
 	}
 	t.People, t.Affected, t.Victims = append(t.People, o.People...), append(t.Affected, o.Affected...), append(t.Victims, o.Victims...)
+	for _, attempts := range o.Unconnected {
+		t.addAttempts(attempts)
+	}
 	for step := range o.WatchedMs {
 		t.WatchedMs[step] += o.WatchedMs[step]
 		t.LostMs[step] += o.LostMs[step]

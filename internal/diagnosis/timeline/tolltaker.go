@@ -152,6 +152,7 @@ func (t *tollTaker) settle(senders Senders, revisit Revisit, late func() error) 
 		// Nominations lie too far apart for one's losses to bear on another's.
 		for i := range a.nominations {
 			losses = a.nominations[i].appendLosses(losses[:0], typical)
+			t.noteAttempts(a, &a.nominations[i], losses)
 			shares = append(shares, t.contest.Divide(&a.Viewer, losses)...)
 		}
 		lost := t.byFault(shares)

@@ -3,11 +3,12 @@ package timeline
 import (
 	"slices"
 
+	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/stat"
 	"example.com/freezeframe/internal/lane/clock"
 )
 
-// A session lists no track while it is between two connections, or once the tracks of its only sender have been removed after a crash.
+// A session lists no track while it has no connection, or once the tracks of its only sender have been removed after a crash.
 // An estimate from the tracks' counts then takes it for absent and not for hit.
 // A toll finds such sessions, but goes through all the others too.
 const (
@@ -38,11 +39,13 @@ func (c *Crowd) unseenMs(census *Census) []int64 {
 }
 
 // UnlistedQuestion asks about the steps in which many reported and did not watch, the worst first. It is nil if there are none.
-func (c *Crowd) UnlistedQuestion(census *Census) *TollQuestion {
+// For a thorough page, several are many.
+func (c *Crowd) UnlistedQuestion(census *Census, thorough bool) *TollQuestion {
 	unseenMs := c.unseenMs(census)
 	var steps []int
 	for step, reports := range census.Reports {
-		if reports > 0 && stat.Percent(unseenMs[step], int64(reports)*second) >= unseenPercent {
+		several := thorough && unseenMs[step] >= episode.Several*min(c.grid.Step, connectingMs)
+		if several || reports > 0 && stat.Percent(unseenMs[step], int64(reports)*second) >= unseenPercent {
 			steps = append(steps, step)
 		}
 	}

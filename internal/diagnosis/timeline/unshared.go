@@ -72,7 +72,7 @@ func (s *sufferer) episodeOf(run []rules.Loss) ViewerEpisode {
 	var span clock.Span
 	for _, l := range run {
 		span, e.LostMs = span.Cover(l.Span), e.LostMs+l.LostMs
-		if !slices.Contains(e.Senders, l.From) {
+		if !l.OfNoStream() && !slices.Contains(e.Senders, l.From) {
 			e.Senders = append(e.Senders, l.From)
 		}
 	}
