@@ -119,7 +119,7 @@ func (q *inquest) relayParts(ctx context.Context, c incident.Case) (parts incide
 	if err := q.heedControls(ctx, parts, clock.Span{From: reads.From, To: question.Until}); err != nil {
 		return nil, err
 	}
-	chronic, err := q.chronicParts(ctx, c, len(parts) == 0)
+	chronic, err := q.chronicParts(ctx, c, len(parts) == 0 || parts.InTurnBeside(c, q.votes.table))
 	if err != nil {
 		return nil, err
 	}

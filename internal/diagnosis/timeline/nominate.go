@@ -46,6 +46,8 @@ type visit struct {
 	clock.Span
 	relay   string
 	streams streamSet
+	// tried says that it took in nothing for want of a connection, which only its reports show.
+	tried bool
 }
 
 // streamSet has a bit for each stream, by a hash of its sender and kind. It only sorts sessions, so a collision does no harm.
@@ -165,7 +167,7 @@ func (n *nominator) read(set *summary.Set) {
 		if takenIn[run.ID] != 0 {
 			a.watchedMs += n.spread(n.watchedMs, span)
 		}
-		n.addVisit(a, visit{run.Span(), set.Relays[set.Shapes[run.ID].Relay], takenIn[run.ID]})
+		n.addVisit(a, visit{Span: run.Span(), relay: set.Relays[set.Shapes[run.ID].Relay], streams: takenIn[run.ID]})
 		for _, trouble := range unmarked[run.ID] {
 			if trouble.Overlaps(span) {
 				n.nominate(a, nomination{Span: trouble})

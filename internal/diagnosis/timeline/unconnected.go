@@ -8,6 +8,7 @@ import (
 	"example.com/freezeframe/internal/diagnosis/rules"
 	"example.com/freezeframe/internal/diagnosis/stat"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/summary"
 )
 
 // Those who cannot connect are in no track's counts, and the windows do not tell them from a lobby. So a large room's search for faults
@@ -53,7 +54,12 @@ func (t *tollTaker) noteAttempts(a *attendee, n *nomination, losses []episode.Lo
 		if !l.OfNoStream() {
 			continue
 		}
-		if a.watchedMs += t.spread(t.watchedMs, l.Span); !t.Unlisted {
+		for i := range a.visits {
+			if v := &a.visits[i]; v.streams == 0 && !v.tried && v.Intersect(l.Span).Length() > second {
+				v.tried, a.watchedMs = true, a.watchedMs+t.spread(t.watchedMs, v.Widen(-summary.SeamMs, 0))
+			}
+		}
+		if !t.Unlisted {
 			continue
 		}
 		one := Attempts{Relay: a.RelayAt(l.Span.From), Span: l.Span, Sessions: 1}
