@@ -31,6 +31,7 @@ import (
 //   - An operator has given such logs, as those on standard output cannot be read back, or has said that they are lost.
 //
 // A node asks the others until then. That also tells one that was away, and the answers spread the settlement.
+// From cluster version 8 the shard's own log withholds it too, until its leader has found that no copy's node does.
 
 const (
 	lookEvery = 100 * time.Millisecond
@@ -85,21 +86,26 @@ type Mender struct {
 	// Spared and SetAside are membership.Host's.
 	Spared   func(shards []uint32, vouchedAt time.Time) bool
 	SetAside func() []string
+	// Reclaimed is fanout.Router's ExpectReclaimed.
+	Reclaimed func(ctx context.Context, shards []uint32) error
 	// Tell calls Vouches.Hear on a node.
 	Tell func(ctx context.Context, node string, v *Vouch) (*Progress, error)
 }
 
 // Vouches is a node's duty to mend what vouches may have undone. A file keeps it through a crash.
 type Vouches struct {
-	path   string
-	mender atomic.Pointer[Mender]
+	path string
+	// forgotten is set if the file could not be read, and stands for any vouch that it had.
+	forgotten *Vouch
+	mender    atomic.Pointer[Mender]
 	// withheld is read for every question and registration, so it takes no lock.
 	withheld atomic.Pointer[[]uint32]
 
-	mu      sync.Mutex
-	duties  []*duty
-	began   time.Time
-	failure error
+	mu     sync.Mutex
+	duties []*duty
+	began  time.Time
+	// failure is that of the vouches' own work.
+	failure, recheckFailure error
 }
 
 // OpenVouches reads the file at a path, if there is one.
@@ -110,8 +116,8 @@ func OpenVouches(path string) *Vouches {
 		err = cborenc.Unmarshal(stored, &v.duties)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		// It is damaged, or is the bare note of release 4.0.0. The other nodes say what must be withheld.
-		v.duties = []*duty{{Own: true, LostData: true}}
+		// It is damaged, or is the bare note of release 4.0.0. The shards' logs and the other nodes say what must be withheld.
+		v.duties, v.forgotten = []*duty{{Own: true, LostData: true}}, &Vouch{ID: rand.Uint64(), At: v.began.UnixMilli()}
 	}
 	v.publish()
 	return v
@@ -255,6 +261,12 @@ func (d *duty) weigh(answers []Progress, members int) (settled, needsLogs bool) 
 }
 
 func (v *Vouches) repeatOwnLog(ctx context.Context, m *Mender, owed []duty) error {
+	for _, d := range owed {
+		// No vouch may be settled while a home still lacks lanes that another shard holds.
+		if err := m.Reclaimed(ctx, d.Shards); err != nil {
+			return err
+		}
+	}
 	own, err := m.ownRecords()
 	if err != nil {
 		return err
@@ -267,28 +279,6 @@ func (v *Vouches) repeatOwnLog(ctx context.Context, m *Mender, owed []duty) erro
 	return v.update(owed, func(d *duty) { d.Repeated, d.Witness = true, len(own.marksBefore(members.Cluster, d.At)) > 0 })
 }
 
-// SettleVouches repeats the erasures in the logs that an operator has collected. With none, it takes their word that those are lost.
-// Only a node can do that.
-func (e *Eraser) SettleVouches(ctx context.Context, logs *Statements) error {
-	open := e.Vouches.where((*duty).open)
-	if logs != nil {
-		members, _ := e.List.Map()
-		earliest := e.Now().UnixMilli()
-		for _, d := range open {
-			earliest = min(earliest, d.At)
-		}
-		if err := checkMajority(logs.marksBefore(members.Cluster, earliest)); err != nil {
-			return apierr.New(apierr.Conflict, "%v. A log counts only if it reaches back to before the vouch. If they are lost for good, give --no-erasures", err)
-		}
-		// With no vouch open, the operator is mending a mistaken one, which may have rolled back any shard.
-		owesList := len(open) == 0 || slices.ContainsFunc(open, func(d duty) bool { return !d.Repeated })
-		if err := e.Redo(ctx, logs, owesList); err != nil {
-			return err
-		}
-	}
-	return e.Vouches.update(open, func(d *duty) { d.Settled = true })
-}
-
 // Withheld says why a shard may neither be read nor take registrations, if that is so.
 func (v *Vouches) Withheld(shard uint32) error {
 	if !slices.Contains(*v.withheld.Load(), shard) {
@@ -298,6 +288,17 @@ func (v *Vouches) Withheld(shard uint32) error {
 		return errNeedsLogs
 	}
 	return errRepeating
+}
+
+// Withholds answers the leader of a shard that a vouch holds, who asks before it lets the shard serve.
+// A node that may have forgotten that vouch takes it for one that gave data up.
+func (v *Vouches) Withholds(ctx context.Context, shard *uint32) (_ bool, err error) {
+	if v.forgotten != nil {
+		vouch := *v.forgotten
+		vouch.ID, vouch.Shards = vouch.ID+uint64(*shard), []uint32{*shard}
+		_, err = v.Hear(ctx, &vouch)
+	}
+	return v.Withheld(*shard) != nil, err
 }
 
 // Ready fails for a while after a vouch for this node has given data up, until the erasures are repeated.
@@ -324,5 +325,5 @@ func (v *Vouches) Failure() error {
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return v.failure
+	return errors.Join(v.failure, v.recheckFailure)
 }
