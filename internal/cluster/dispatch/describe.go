@@ -16,6 +16,8 @@ type Description struct {
 	LatestClusterVersion int
 	// OldClientsSilentFor is how long the node has run without hearing from a node or edge of an earlier release.
 	OldClientsSilentFor time.Duration
+	// OldEdges names the edges that may run an earlier release and have not said goodbye, whether or not they are heard.
+	OldEdges []string `cbor:",omitempty"`
 	// Flags are the settings that the node was started with.
 	Flags placement.Settings
 	// NeedsVouch means that some copy waits for an absent peer, or for an operator.

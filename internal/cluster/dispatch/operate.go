@@ -247,9 +247,21 @@ func (n *NodeStatus) advise(m *placement.Map, d *Description) {
 	case m.ClusterVersion() == placement.LatestClusterVersion:
 	case !d.Upgraded():
 		n.Warnings = append(n.Warnings, fmt.Sprintf("it holds the cluster at version %d until it runs this release, or is removed", m.ClusterVersion()))
+	case len(d.OldEdges) > 0:
+		n.Warnings = append(n.Warnings, fmt.Sprintf("the cluster stays at version %d while an edge may run an earlier release: %s. One that has vanished is given up after ten minutes",
+			m.ClusterVersion(), someOf(d.OldEdges)))
 	case d.OldClientsSilentFor < 2*pollIdle:
-		n.Warnings = append(n.Warnings, "it has just started, or still hears from a node or edge of an earlier release, or misses an edge that may run one")
+		n.Warnings = append(n.Warnings, "it has just started, or still hears from a node or edge of an earlier release")
 	}
+}
+
+// someOf keeps a list of hundreds to one line.
+func someOf(names []string) string {
+	const most = 5
+	if len(names) <= most {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
 }
 
 // Change records a change of membership. The copies move afterwards.

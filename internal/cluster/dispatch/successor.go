@@ -1,10 +1,13 @@
 package dispatch
 
 import (
+	"context"
 	"log/slog"
 	"time"
 
+	"example.com/freezeframe/internal/cluster/rpc"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/cborenc"
 )
 
 // Nodes that are left running through a restore, or come back after it, may still be a majority of some shards.
@@ -13,6 +16,24 @@ import (
 //
 // A process polls only a few nodes, so it tells those who poll it where to look. Each goes by what it sees there
 // itself, and so no rumour outlasts its cause.
+//
+// The restore may have been made with another release, to finish an upgrade or to undo one. So a poll between two
+// clusters passes whatever their versions are.
+
+// pollEarlierRelease asks a node of a release that the cluster has left behind. Only another cluster's answer counts.
+func (c *Client) pollEarlierRelease(ctx context.Context, addr string, cluster uint64) (*Health, error) {
+	health, err := rpc.AskAnyRelease[Health](ctx, c.config.Peers, addr, MethodPoll, Poll{Cluster: cluster})
+	if err != nil || health.Cluster == cluster {
+		return nil, apierr.New(apierr.Unavailable, "node %s is out of reach: %v", addr, rpc.ErrOldServer)
+	}
+	return health, nil
+}
+
+// PolledByAnotherCluster reports whether the body of a MethodPoll is from a process that has another cluster's map.
+func (c *Client) PolledByAnotherCluster(body []byte) bool {
+	var poll Poll
+	return cborenc.Unmarshal(body, &poll) == nil && poll.Cluster != 0 && poll.Cluster != c.Cluster()
+}
 
 // noteSuccessor learns from the answer to a poll. It needs mu.
 func (c *Client) noteSuccessor(addr string, health *Health) {

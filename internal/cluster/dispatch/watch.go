@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -255,6 +256,9 @@ func (c *Client) poll(ctx context.Context, addr string) (*Health, error) {
 	overdue := time.AfterFunc(suspectAfter+c.config.Peers.RoundTrip(addr), func() { c.config.Peers.Doubt(addr) })
 	health, err := rpc.Ask[Health](ctx, c.config.Peers, addr, MethodPoll, request)
 	overdue.Stop()
+	if errors.Is(err, rpc.ErrOldServer) {
+		health, err = c.pollEarlierRelease(ctx, addr, request.Cluster)
+	}
 	if err != nil {
 		return nil, err
 	}

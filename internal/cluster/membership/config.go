@@ -67,6 +67,8 @@ type Config struct {
 	RetainBytes int64
 	// CopyRate bounds the bytes a second that are sent to copies that are catching up.
 	CopyRate int
+	// OldEdges, if set, names the edges that the cluster's version must wait for.
+	OldEdges func() []string
 	// Speed, if set, measures the node's. Without it the node is never called slow.
 	Speed func() cpuspeed.Speed
 	// Now is the wall clock. The default is time.Now.

@@ -97,6 +97,7 @@ func start(ctx context.Context, config Config) (_ *Host, err error) {
 	h.node.Await(h.unheard(nil))
 	h.node.Run(h.ClockTrusted)
 	config.Server.Handle(dispatch.MethodPoll, rpc.Answer(h.health))
+	config.Server.ServeAnyRelease(dispatch.MethodPoll, h.route.PolledByAnotherCluster)
 	config.Server.Handle(dispatch.MethodChange, rpc.Answer(h.change))
 	config.Server.Handle(dispatch.MethodDescribe, rpc.Answer(h.describe))
 	config.Server.Handle(methodCommitVersion, rpc.Answer(h.commitVersion))

@@ -22,6 +22,9 @@ func (h *Host) describe(_ context.Context, cluster *uint64) (*dispatch.Descripti
 	if warnings := h.warnings.Load(); warnings != nil {
 		d.Faults = append(d.Faults, *warnings...)
 	}
+	if m, _ := h.route.Map(); h.config.OldEdges != nil && m.ClusterVersion() < placement.LatestClusterVersion {
+		d.OldEdges = h.config.OldEdges()
+	}
 	if h.config.Speed != nil {
 		d.Speed = h.config.Speed()
 	}

@@ -15,9 +15,9 @@ import (
 
 const (
 	methodCommitVersion = "cluster.commit-version"
-	// oldEdgesGoneAfter is how long no node may have heard from an earlier release before the cluster version rises.
-	// The map does not list edges, but each one polls some nodes every second.
-	oldEdgesGoneAfter = 5 * time.Second
+	// oldClientsGoneAfter is how long no node may have heard from an earlier release before the cluster version rises.
+	// In that time a node that has just started learns from the others which edges are missed.
+	oldClientsGoneAfter = 5 * time.Second
 )
 
 // nextVersion returns the cluster version that the next map may have.
@@ -39,7 +39,7 @@ func (h *Host) nextVersion(ctx context.Context, m *placement.Map, nodes []*dispa
 // leaveOldRelease reports whether the cluster version may rise, because no process runs an earlier release.
 // Every node first marks its directory, so that none can go back to one between the check and the new map.
 func (h *Host) leaveOldRelease(ctx context.Context, m *placement.Map, nodes []*dispatch.Description) bool {
-	if slices.ContainsFunc(nodes, func(d *dispatch.Description) bool { return !d.Upgraded() || d.OldClientsSilentFor < oldEdgesGoneAfter }) {
+	if slices.ContainsFunc(nodes, holdsVersion) {
 		return false
 	}
 	var calls errgroup.Group
@@ -54,6 +54,10 @@ func (h *Host) leaveOldRelease(ctx context.Context, m *placement.Map, nodes []*d
 		return false
 	}
 	return true
+}
+
+func holdsVersion(d *dispatch.Description) bool {
+	return !d.Upgraded() || d.OldClientsSilentFor < oldClientsGoneAfter || len(d.OldEdges) > 0
 }
 
 func (h *Host) commitVersion(context.Context, *struct{}) (struct{}, error) {

@@ -26,6 +26,16 @@ func Ask[Reply any](ctx context.Context, c *Client, addr, method string, request
 	return reply, cborenc.Unmarshal(body, reply)
 }
 
+// AskAnyRelease is Ask for a node that may run a release which the cluster has left behind, and be another cluster's.
+func AskAnyRelease[Reply any](ctx context.Context, c *Client, addr, method string, request any) (*Reply, error) {
+	body, err := c.CallAs(ctx, AnyRelease, addr, method, cborenc.Marshal(request))
+	if err != nil {
+		return nil, err
+	}
+	reply := new(Reply)
+	return reply, cborenc.Unmarshal(body, reply)
+}
+
 // Answer makes a Handler for Ask.
 func Answer[Request, Reply any](h func(context.Context, *Request) (Reply, error)) Handler {
 	return func(ctx context.Context, body []byte) ([]byte, error) {

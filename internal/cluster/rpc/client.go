@@ -27,7 +27,7 @@ const (
 
 var errSilent = errors.New("it has stopped answering")
 
-// Class chooses one of the two connections to a server. Each keeps the order of its frames.
+// Class chooses one of the connections to a server. Each keeps the order of its frames.
 type Class uint8
 
 // The classes.
@@ -36,6 +36,8 @@ const (
 	Bulk
 	// Patient is Bulk for a call that is in no hurry. Those made together share a packet, and so do their answers.
 	Patient
+	// AnyRelease is a connection of its own, which is made even to a release that the cluster has left behind.
+	AnyRelease
 )
 
 // ClientConfig says how a Client connects.
@@ -156,14 +158,23 @@ func (c *Client) connect(ctx context.Context, addr, via string) (*conn, error) {
 	made, err := c.dial(ctx, addr, via)
 	if err == nil && !c.floor.admits(knownVersion(made.tls.ConnectionState())) {
 		made.close()
-		return nil, errOldServer
+		return nil, ErrOldServer
 	}
 	return made, err
 }
 
 func unreachable(addr string, cause error) error {
-	return apierr.New(apierr.Unavailable, "node %s is out of reach: %v", addr, cause)
+	err := apierr.New(apierr.Unavailable, "node %s is out of reach: %v", addr, cause)
+	if errors.Is(cause, ErrOldServer) {
+		return oldServerError{err}
+	}
+	return err
 }
+
+// oldServerError is a refusal that is also ErrOldServer.
+type oldServerError struct{ error }
+
+func (e oldServerError) Unwrap() []error { return []error{e.error, ErrOldServer} }
 
 func (c *Client) link(key linkKey) *link {
 	c.mu.RLock()
@@ -214,7 +225,11 @@ type link struct {
 }
 
 func (l *link) run(client *Client) error {
-	c, err := client.connect(l.ctx, l.addr, l.via)
+	connect := client.connect
+	if l.class == AnyRelease {
+		connect = client.dial
+	}
+	c, err := connect(l.ctx, l.addr, l.via)
 	if err != nil {
 		return err
 	}

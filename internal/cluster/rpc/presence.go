@@ -33,7 +33,7 @@ func (c *Client) Probe(ctx context.Context, addrs []string) []Presence {
 			case err == nil:
 				made.close()
 				found[i] = Open
-			case errors.Is(err, errStranger), errors.Is(err, errOldServer):
+			case errors.Is(err, errStranger), errors.Is(err, ErrOldServer):
 				found[i] = Barred
 			case errors.Is(err, syscall.ECONNREFUSED):
 				found[i] = Closed

@@ -198,7 +198,7 @@ func (s *Server) serve(c *conn) {
 		}
 	}
 	for scratch := new([]byte); err == nil; f, err = readFrameInto(c.tls, scratch) {
-		if !s.old.admit(version) {
+		if !s.old.admit(version) && !s.old.excepts(f) {
 			in.refuse(f)
 			continue
 		}

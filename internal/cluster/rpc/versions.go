@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,7 +25,8 @@ var protocols = func() (names []string) {
 }()
 
 var (
-	errOldServer = errors.New("it runs an earlier release, which this cluster no longer admits")
+	// ErrOldServer fails the calls to a process that the cluster has left behind, unless they are made as AnyRelease.
+	ErrOldServer = errors.New("it runs an earlier release, which this cluster no longer admits")
 	errOldClient = apierr.New(apierr.Unavailable, "a later release runs here, which no longer admits this one: upgrade this process. Release 4.0.0 takes a stop of the whole cluster")
 )
 
@@ -48,6 +50,8 @@ type oldClients struct {
 	floor floor
 	// heardAt is when the last one sent a frame, or the server started.
 	heardAt atomic.Pointer[time.Time]
+	// exceptions has, by method, what picks the calls that are served to any release.
+	exceptions sync.Map
 }
 
 func (o *oldClients) hear() { o.heardAt.Store(new(time.Now())) }
@@ -60,6 +64,16 @@ func (o *oldClients) admit(version int) bool {
 		o.hear()
 	}
 	return admitted
+}
+
+func (o *oldClients) excepts(f frame) bool {
+	picks, listed := o.exceptions.Load(f.method)
+	return listed && f.kind == kindCall && picks.(func([]byte) bool)(f.body)
+}
+
+// ServeAnyRelease serves some calls of a method also to the releases that are refused. Its request and reply can then never change their form.
+func (s *Server) ServeAnyRelease(method string, picks func(body []byte) bool) {
+	s.old.exceptions.Store(method, picks)
 }
 
 // OldClientsSilentFor returns for how long the server has run without serving a process of an earlier release.

@@ -1,10 +1,12 @@
 package rpc
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
 	"example.com/freezeframe/internal/cluster/placement"
+	"example.com/freezeframe/internal/lib/apierr"
 )
 
 // clientOf returns a client that offers what the release of a cluster version does.
@@ -36,7 +38,7 @@ func TestAServerOfAReleaseThatIsLeftBehindIsKnownButNotCalled(t *testing.T) {
 	if known, err := c.KnownVersion(t.Context(), s.Addr()); known != earlier {
 		t.Errorf("the two know version %d: %v", known, err)
 	}
-	if _, err := c.Call(t.Context(), s.Addr(), "echo", nil); err == nil || !strings.Contains(err.Error(), errOldServer.Error()) {
+	if _, err := c.Call(t.Context(), s.Addr(), "echo", nil); err == nil || !strings.Contains(err.Error(), ErrOldServer.Error()) {
 		t.Errorf("the call got: %v", err)
 	}
 }
@@ -55,5 +57,24 @@ func TestAReleaseIsServedUntilTheClusterLeavesItBehind(t *testing.T) {
 				t.Errorf("at version %d, that a process which knows %d holds up the next is %v", cluster, known, holds)
 			}
 		}
+	}
+}
+
+func TestSomeCallsPassBetweenAnyReleases(t *testing.T) {
+	s := listen(t, oldSecret)
+	s.RefuseClientsBefore(placement.LatestClusterVersion)
+	s.ServeAnyRelease("echo", func(body []byte) bool { return string(body) == "excepted" })
+	c := clientOf(t, placement.LeastClusterVersion-1) // so each end takes the other for a release that is left behind
+	if _, err := c.Call(t.Context(), s.Addr(), "echo", []byte("excepted")); !errors.Is(err, ErrOldServer) || !apierr.Is(err, apierr.Unavailable) {
+		t.Errorf("a plain call got: %v", err)
+	}
+	before := s.old.heardAt.Load()
+	for body, served := range map[string]bool{"excepted": true, "other": false} {
+		if _, err := c.CallAs(t.Context(), AnyRelease, s.Addr(), "echo", []byte(body)); (err == nil) != served {
+			t.Errorf("%q got: %v", body, err)
+		}
+	}
+	if s.old.heardAt.Load() != before {
+		t.Error("such a call holds up the cluster's version")
 	}
 }

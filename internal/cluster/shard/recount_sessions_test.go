@@ -9,6 +9,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/shard"
@@ -224,5 +225,26 @@ func TestTheUpgradeLeavesOneVoteASecondToASessionThatReportedMoreOften(t *testin
 			must(0, exported.Load(t.Context(), "evidence", &evidence))
 			expectVotesAsDiagnosed(t, r, exported, span)
 		})
+	}
+}
+
+// Release 4.0.0 gave a vote to a report that covers no second's middle. Taking it back leaves the seal a block with no votes.
+func TestAShardSealsThoughTheUpgradeHasTakenBackAllItsVotes(t *testing.T) {
+	r := newRigAt(placement.LeastClusterVersion, 1, 8, start, 20_000, 1<<32)
+	t.Cleanup(r.close)
+	m := r.enter("glimpse", start/1000*1000-60_000, false, false)
+	r.deliver(m, 0, 1, func(one *report.Report) { one.Dur, one.T = report.N(300), one.T-700 })
+	s := r.raiseTo(placement.VersionOfRelease5).shards[0]
+	s.recount(t, math.MaxInt)
+
+	s.WaitForSeal()
+	before := s.Durable()
+	s.WantSeal()
+	r.runTo(r.now + 500)
+	for s.Durable() == before {
+		if faults := s.Faults(); len(faults) > 0 {
+			t.Fatal(faults)
+		}
+		time.Sleep(time.Millisecond)
 	}
 }

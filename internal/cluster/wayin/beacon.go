@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/lib/cborenc"
 )
 
@@ -44,6 +45,8 @@ type signal struct {
 	AskOthers bool   `cbor:"7,keyasint,omitempty"`
 	// Leaves is a goodbye. The gateway has been taken out of service, so its silence is no hang.
 	Leaves bool `cbor:"11,keyasint,omitempty"`
+	// Version is the latest cluster version that the gateway knows. It is 0 before release 6.0.0.
+	Version int `cbor:"13,keyasint,omitempty"`
 }
 
 // Caller reaches a node. It is the peer client.
@@ -89,7 +92,10 @@ func (b Beacon) Run(ctx context.Context) {
 		if len(nodes) > fanout && b.Contact.outvoted.Load() == 0 {
 			nodes = some(nodes, next)
 		}
-		b.signal(ctx, nodes, signal{Health: b.Health(), Edge: b.Watch == nil, Gateway: b.Gateway, URL: b.URL, AskOthers: round%askOthersEvery == 0})
+		b.signal(ctx, nodes, signal{
+			Health: b.Health(), Edge: b.Watch == nil, Gateway: b.Gateway, URL: b.URL, AskOthers: round%askOthersEvery == 0,
+			Version: placement.LatestClusterVersion,
+		})
 		select {
 		case <-tick:
 		case <-ctx.Done():

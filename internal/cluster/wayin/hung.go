@@ -46,6 +46,8 @@ type port struct {
 	found                  Finding
 	// recalled says that the node knows of it only from before its restart.
 	recalled bool
+	// fitFor is the latest cluster version that may be taken while the gateway is away, or 0 if that is unknown.
+	fitFor int
 }
 
 // knockIsDue is true each second at a port that answers, as its gateway may be about to find that it is cut off.
@@ -60,6 +62,8 @@ type hang struct {
 	Age int64 `cbor:"2,keyasint"`
 	// Refuses says that the port is closed, as it is after a goodbye too.
 	Refuses bool `cbor:"3,keyasint,omitempty"`
+	// FitFor is as in a port.
+	FitFor int `cbor:"4,keyasint,omitempty"`
 }
 
 // notePort runs under the watch's lock, as do hangs, suspect and dropRecalled.
@@ -68,7 +72,7 @@ func (w *Watch) notePort(s *signal, now time.Time) {
 		delete(w.ports, s.Gateway)
 		return
 	}
-	w.ports[s.Gateway] = &port{url: s.URL, heard: now}
+	w.ports[s.Gateway] = &port{url: s.URL, heard: now, fitFor: s.fitFor()}
 }
 
 // hangs returns the gateways that hang, are dead or are cut off, by their names.
@@ -76,7 +80,7 @@ func (w *Watch) hangs(now time.Time) map[string]hang {
 	found := map[string]hang{}
 	for name, p := range w.ports {
 		if p.found != untried && p.found != Answers {
-			found[name] = hang{p.url, ageOf(p.missed, now), p.found == Refuses}
+			found[name] = hang{p.url, ageOf(p.missed, now), p.found == Refuses, p.fitFor}
 		}
 	}
 	return found
@@ -90,7 +94,7 @@ func (w *Watch) suspect(hangs map[string]hang, at time.Time) {
 			continue // This node has missed that gateway itself, or has heard a goodbye that the other has not.
 		}
 		if p := w.ports[name]; p == nil || p.missed.IsZero() && p.heard.Before(missed) {
-			w.ports[name] = &port{url: h.URL, missed: missed}
+			w.ports[name] = &port{url: h.URL, missed: missed, fitFor: h.FitFor}
 		}
 	}
 }

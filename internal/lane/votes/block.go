@@ -73,7 +73,10 @@ func (s *Sealed) Blocks() []Block {
 	}
 	var all []Block
 	for _, lane := range slices.Sorted(maps.Keys(blocks)) {
-		all = append(all, *blocks[lane])
+		// A block whose votes have all been taken back says nothing. It covers no time either, so history would refuse it.
+		if block := blocks[lane]; !block.Span.Empty() {
+			all = append(all, *block)
+		}
 	}
 	return append(all, s.sheetBlocks()...)
 }

@@ -223,7 +223,7 @@ func (n *Node) join(ctx, running context.Context, config Config) (err error) {
 
 	hosting := membership.Config{
 		Dir: config.Dir, Server: server, Peers: n.Peers, Seeds: config.Peers, Shards: config.Shards, BeforeRestore: n.beforeRestore, BeforeJoin: config.beforeJoin,
-		Zone: config.Zone, DeadAfter: config.DeadAfter, Now: config.Now, Speed: config.Speed, CopyRate: config.CopyMiB << 20,
+		Zone: config.Zone, DeadAfter: config.DeadAfter, Now: config.Now, Speed: config.Speed, CopyRate: config.CopyMiB << 20, OldEdges: n.Watch.OldEdges,
 		FirstCommand: firstCommand, Flags: config.settings(), Describe: describeShard, BeforeVouch: n.beforeVouch(&config), BeforeProposal: n.holdRegistrations, NotReady: n.vouches.Ready,
 		Chores: map[string]func() error{"write its audit log": config.Audit.Failure, "finish a vouch": n.vouches.Failure},
 		Machines: machines{
