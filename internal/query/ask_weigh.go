@@ -41,10 +41,6 @@ func (d *Service) weigh(ctx context.Context, q *inquiry, readings *ticketparse.R
 	t := w.trials[slices.IndexFunc(w.trials, func(t *trial) bool { return t.isOf(read) })]
 	if t.err == nil {
 		t.verdict.Reading.OtherTimes = d.otherTimes(ctx, q, t.subject, readings)
-		// "At that time" is false if the time was misread. The customer can see that only if the reply says which it was.
-		if t.verdict.Side == verdict.None && !readings.Plain() {
-			t.verdict.Reply += " We looked at " + read.String() + "."
-		}
 	}
 	return t.verdict, t.err
 }

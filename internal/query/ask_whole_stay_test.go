@@ -27,7 +27,7 @@ func TestAComplaintWithNoTimeIsJudgedOnThePersonsOneStay(t *testing.T) {
 		"Anna, room 1, where is the recording?":     false,
 	} {
 		v, err := rooms.Service().Ask(t.Context(), text, "UTC", query.Options{})
-		if covers := err == nil && v.Reading.From == start && v.Reading.To == at(120); covers != answered || err == nil && !covers {
+		if covers := err == nil && v.Reading.From == start && v.Reading.To > at(100) && v.Reading.To <= at(120); covers != answered || err == nil && !covers {
 			t.Errorf("%q: got %+v and %v", text, v, err)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/query/ticketparse"
 )
 
 // overheard is a verdict's room. It keeps the answers to the rules that the observations need too, so that nothing is read twice.
@@ -68,7 +69,7 @@ func (d *Service) observe(ctx context.Context, h *hearing, v *verdict.Verdict, o
 		now = d.now().UnixMilli()
 	}
 	err := observation.Add(v, &observation.Ticket{
-		Participant: h.participant, Span: h.span, Complaints: complaints, Now: now,
+		Participant: h.participant, Span: h.span, SpanInWords: ticketparse.Span{Span: h.span, Zone: h.zone}.ToTheSecond(), Complaints: complaints, Now: now,
 		// A crowd that has only just joined has few reports, and owes many.
 		Audience: max(h.audience(), h.first.Coverage.Missing),
 		Accounts: h.heard.own, Registrations: h.first.Registrations, EarlierSessionAwaited: h.awaitsEarlierSession(),
@@ -90,6 +91,49 @@ func (r observedRoom) Accounts(participants []string) ([]account.Account, error)
 	return answer.Accounts, err
 }
 
+func (r observedRoom) Stays(participants []string) (stays []observation.Stay, _ error) {
+	answer, err := r.hearing.ask(r.ctx, &scan.Question{People: participants})
+	if err != nil {
+		return nil, unlessTooLarge(err)
+	}
+	for _, m := range answer.People {
+		stays = append(stays, observation.Stay{Participant: m.Participant, Name: m.Name, Span: m.Stay().Span, Open: m.Open})
+	}
+	return stays, nil
+}
+
+func (r observedRoom) Present(span clock.Span) (participants []string, crowd bool, _ error) {
+	answer, err := r.hearing.ask(r.ctx, &scan.Question{Everyone: true, AtMost: smallRoomSessions, During: span})
+	if err != nil {
+		return nil, false, unlessTooLarge(err)
+	}
+	for _, m := range answer.People {
+		if m.Stay().Overlaps(span) {
+			participants = append(participants, m.Participant)
+		}
+	}
+	return participants, answer.Populous, nil
+}
+
+func (r observedRoom) OnRelay(relay string, at int64, limit int) (participants []string, _ error) {
+	attached := window.Attached{Relay: relay, At: at, Until: rules.Reads(r.hearing.span).To, Limit: limit}
+	answer, err := r.Round(rules.Question{Windows: &window.Query{Attached: []window.Attached{attached}}})
+	if err != nil || len(answer.Windows.Attached) == 0 {
+		return nil, unlessTooLarge(err)
+	}
+	for _, a := range answer.Windows.Attached[0].First {
+		participants = append(participants, a.Participant)
+	}
+	return participants, nil
+}
+
+func unlessTooLarge(err error) error {
+	if apierr.Is(err, apierr.TooLarge) {
+		return nil
+	}
+	return err
+}
+
 func (r observedRoom) Audience() ([]window.Series, error) {
 	if r.audience != nil {
 		return r.audience.Series(), nil
@@ -101,11 +145,8 @@ func (r observedRoom) Audience() ([]window.Series, error) {
 
 func (r observedRoom) Grid(grid window.Grid) ([]window.Series, error) {
 	answer, err := r.Round(rules.Question{Windows: &window.Query{Grids: []window.Grid{grid}}})
-	switch {
-	case apierr.Is(err, apierr.TooLarge):
-		return nil, nil
-	case err != nil || len(answer.Windows.Grids) == 0:
-		return nil, err
+	if err != nil || len(answer.Windows.Grids) == 0 {
+		return nil, unlessTooLarge(err)
 	}
 	return answer.Windows.Grids[0].Series(), nil
 }

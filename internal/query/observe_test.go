@@ -65,7 +65,7 @@ func TestAVerdictAnswersTheComplaintFirst(t *testing.T) {
 		{name: "a listener is told of the sender's mute", who: "Anna", complaint: verdict.OfNoSound, edits: []reportEdit{edited("Hal", 0, 100, mute)},
 			kinds: "muted", sentence: "No freeze, but Hal's microphone was muted throughout.", reply: "The presenter's microphone", rounds: 1},
 		{name: "and of the sender's delay", who: "Anna", complaint: verdict.OfDelay, edits: []reportEdit{edited("Hal", 20, 40, slow)},
-			kinds: "delay", sentence: "No freeze, but Hal's round trip to the relay was 1.5 s for 20 s", reply: "The presenter's connection", rounds: 1},
+			kinds: "delay", sentence: "No freeze, but Hal's round trip to the relay was 1.5 s for 20 s", reply: "The presenter's connection", rounds: 3},
 		{name: "a slow moment is no delay", who: "Anna", edits: []reportEdit{edited("Anna", 20, 26, slow)}, sentence: "No episode: "},
 		{name: "a microphone that gives silence", who: "Hal", complaint: verdict.OfNotHeard,
 			edits: []reportEdit{edited("Hal", 0, 100, func(r *report.Report) { r.Sent[1].Packets = report.N(3) })},

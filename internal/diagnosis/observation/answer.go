@@ -14,69 +14,63 @@ import (
 
 const stillComing = " Data on that time is still coming in, so we will look again in a few minutes."
 
-// answer words the verdict, so that it answers each complaint, and the first one first. If nothing happened, it changes nothing.
+// answer words the verdict, so that it answers each complaint, and the first one first.
 func (o *observer) answer() {
 	v := o.verdict
 	countEpisodes(v)
 	if o.tooEarly() {
 		o.withholdAllClear()
 	}
-	explaining, spots := o.answers()
+	if f := o.first(func(f found) bool { return f.Kind == verdict.NeverConnected && f.judged }); f != nil {
+		o.retellAsFailedJoin(f)
+	}
+	a := o.answers()
 	switch {
-	case o.findingAnswersFirst():
-	case len(explaining) > 0:
-		o.leadWith(explaining[0])
-		explaining = explaining[1:]
-	case len(spots) > 0 && (spots[0].whole || v.Side == verdict.None):
-		o.admit(spots[0])
-		spots = spots[1:]
-	case len(o.found) == 0:
+	case a.findingFirst:
+	case len(a.explaining) > 0:
+		o.leadWith(a.explaining[0], len(a.spots) == 0)
+		a.explaining = a.explaining[1:]
+	case len(a.spots) > 0:
+		o.admit(a.spots[0])
+		a.spots = a.spots[1:]
+	case len(o.found) == 0 || len(a.asides) > 0:
 	case v.Side == verdict.None, v.Side == verdict.Inconclusive && o.found[0].isAll():
 		// With no episode to tell of, whatever else happened is likely to be what they mean.
-		o.leadWith(&o.found[0])
+		o.leadWith(&o.found[0], true)
 	}
 	if f := o.first(func(f found) bool { return f.Kind == verdict.Meanwhile }); f != nil {
 		v.Sentence = withoutStop(v.Sentence) + "; meanwhile, " + strings.ToLower(f.clause[:1]) + f.clause[1:] + "."
 	}
-	for _, f := range explaining {
+	for _, f := range a.explaining {
 		o.tellToo(f)
 	}
-	for _, spot := range spots {
+	for _, f := range a.asides {
+		o.add(f.Sentence, "", "Also, "+f.told+".")
+	}
+	for _, spot := range a.spots {
 		o.unmeasuredToo(spot.what)
 		o.add("The reports do not measure "+spot.what+".", spot.advice, spot.reply())
 	}
-	// An all-clear claims only what was understood.
-	if o.complainsOf(verdict.OfOther) && o.allClear() && o.wasHeard() {
+	o.sayWhatWasChecked()
+}
+
+// sayWhatWasChecked has the verdict claim no more than was looked at, as its ticket's time or complaint may have been misread.
+func (o *observer) sayWhatWasChecked() {
+	v := o.verdict
+	switch {
+	case !o.complainsOf(verdict.OfOther) || o.reportedMs() == 0:
+	case o.allClear():
 		o.unmeasuredToo(unrecognised)
 		o.add(checkedSentence, checkedAdvice, checkedReply)
+	case v.Start != 0:
+		o.add(checkedSentence, besideEpisode, checkedReply)
 	}
-}
-
-// wasHeard reports whether any report tells of the person in the span.
-func (o *observer) wasHeard() bool { return o.self.ever(o.Span, anyReport) }
-
-// findingAnswersFirst reports whether the first complaint is a freeze, and the finding is all there is to say of it.
-func (o *observer) findingAnswersFirst() bool {
-	freezeFirst := len(o.Complaints) > 0 && o.Complaints[0] == verdict.OfFreeze
-	return freezeFirst && o.verdict.Start != 0 && o.answering(verdict.OfFreeze) == nil
-}
-
-// answers returns the observations that explain the complaints, and what is not measured of those that nothing explains.
-func (o *observer) answers() (explaining []*found, spots []blindSpot) {
-	for _, complaint := range o.Complaints {
-		spot, blind := blindSpots[complaint]
-		// An episode is taken to explain a complaint that could be one, unless the ticket tells the two apart.
-		mayBeEpisode := !spot.whole && (len(o.Complaints) == 1 || complaint == verdict.OfNoSound)
-		switch f := o.answering(complaint); {
-		case f != nil:
-			if !slices.Contains(explaining, f) {
-				explaining = append(explaining, f)
-			}
-		case blind && o.wasHeard() && (o.verdict.Side == verdict.None || !mayBeEpisode):
-			spots = append(spots, spot)
-		}
+	if v.Side == verdict.None {
+		o.add("", "", "We looked at "+o.SpanInWords+".")
 	}
-	return explaining, spots
+	if o.allClear() && v.Unmeasured == "" && len(o.found) == 0 {
+		o.add("", "", onlyLosses)
+	}
 }
 
 // tellToo answers a further complaint with an observation.
@@ -84,20 +78,23 @@ func (o *observer) tellToo(f *found) {
 	switch {
 	case f.judged:
 	case f.advice == "":
-		o.verdict.Sentence += " " + f.Sentence
+		o.add(f.Sentence, "", "")
 	default:
-		o.add(f.Sentence, f.advice, "Also, "+f.told+". "+f.next)
+		o.add(f.Sentence, f.advice, "Also, "+sentences(f.told+".", f.next))
 	}
 }
 
 // add puts more words after those of the verdict.
 func (o *observer) add(sentence, advice, reply string) {
 	v := o.verdict
-	v.Sentence, v.Advice, v.Reply = v.Sentence+" "+sentence, v.Advice+" "+advice, v.Reply+" "+reply
+	v.Sentence, v.Advice, v.Reply = sentences(v.Sentence, sentence), sentences(v.Advice, advice), sentences(v.Reply, reply)
 	if v.ProvisionalReply != "" {
-		v.ProvisionalReply += " " + reply
+		v.ProvisionalReply = sentences(v.ProvisionalReply, reply)
 	}
 }
+
+// sentences joins two, either of which may be empty.
+func sentences(first, second string) string { return strings.TrimSpace(first + " " + second) }
 
 func (o *observer) unmeasuredToo(what string) {
 	if o.verdict.Unmeasured != "" {
@@ -124,20 +121,31 @@ func (o *observer) withholdAllClear() {
 	v.Reply, v.ProvisionalReply = "We cannot tell yet what happened."+stillComing, ""
 }
 
-// answering returns the gravest observation that explains a complaint, or nil. Any of the person's own may explain one that was not recognised.
-func (o *observer) answering(complaint verdict.Complaint) *found {
-	return o.first(func(f found) bool {
-		return slices.Contains(f.answers, complaint) || complaint == verdict.OfOther && f.Kind != verdict.Meanwhile
-	})
+// retellAsFailedJoin rewords a finding on somebody who never connected. The rules tell of a stream that was interrupted, and there was none.
+func (o *observer) retellAsFailedJoin(f *found) {
+	v := o.verdict
+	v.Sentence = f.clause + ". " + v.Sentence
+	if v.Side == verdict.Viewer && v.Cohort == nil {
+		v.Advice, v.Reply, v.ProvisionalReply = f.advice, sentences(capital(f.told)+".", f.next), "So far it looks as if "+f.told+"."+stillComing
+		return
+	}
+	v.Reply = sentences(capital(f.told)+".", v.Reply)
+	if v.ProvisionalReply != "" {
+		v.ProvisionalReply = sentences(capital(f.told)+".", v.ProvisionalReply)
+	}
 }
 
-// leadWith puts an observation in the place of an all-clear, and before any other finding.
-func (o *observer) leadWith(f *found) {
+// leadWith puts an observation in the place of an all-clear, and before any other finding. Settles says that it leaves no complaint open.
+func (o *observer) leadWith(f *found, settles bool) {
 	v := o.verdict
 	if f.judged {
 		return
 	}
-	final, provisional := capital(f.told)+". "+f.next, "So far it looks as if "+f.told+"."+stillComing
+	advice, next := f.advice, f.next
+	if f.elsewhere && settles && !o.mayBeAtFault() {
+		advice, next = "Nothing to fix at this viewer. "+advice, "You do not need to change anything."
+	}
+	final, provisional := sentences(capital(f.told)+".", next), "So far it looks as if "+f.told+"."+stillComing
 	switch {
 	case f.Kind == verdict.NoReports && v.Start == 0:
 		v.Sentence = "Inconclusive: " + f.clause + "."
@@ -151,9 +159,9 @@ func (o *observer) leadWith(f *found) {
 	switch {
 	case f.advice == "":
 	case v.Start == 0 || v.Side == verdict.Inconclusive && f.isAll():
-		v.Advice, v.Reply, v.ProvisionalReply = f.advice, final, provisional
+		v.Advice, v.Reply, v.ProvisionalReply = advice, final, provisional
 	default:
-		o.counselFirst(f.advice, final)
+		o.counselFirst(advice, final)
 	}
 }
 

@@ -26,6 +26,7 @@ func (o *observer) meanwhile() error {
 	if gap.Length() < handOverMs || o.Now-gap.From < overdueMs {
 		return nil
 	}
+	wholeGapMs := gap.Length()
 	gap.To = min(gap.To, gap.From+meanwhileMs)
 	// Trouble is sent at once and health is gathered, so the latest seconds show only those who were hit.
 	// The seconds before the gap say how many there were.
@@ -44,7 +45,7 @@ func (o *observer) meanwhile() error {
 		return err
 	}
 	if others := o.othersIn(&grid, series, gap); others.watching > 0 {
-		others.ofPanel = o.room.OfPanel()
+		others.ofPanel, others.gapMs = o.room.OfPanel(), wholeGapMs
 		o.note(verdict.Meanwhile, gap, meanwhileWords(others, grid.Relay, len(grid.From) > 0))
 	}
 	return nil
@@ -70,8 +71,10 @@ func (o *observer) longestGap() (longest clock.Span) {
 type fared struct {
 	// watching is how many they were, and hit how many of them were hit in the worst second.
 	watching, hit int64
-	// sharedMs is for how long many of them were hit together, and heardMs how much of the gap any has reported on.
-	sharedMs, heardMs int64
+	// reporting is the most of them who have reported on one second of the gap.
+	reporting int64
+	// sharedMs is for how long many of them were hit together, and heardMs how much of gapMs nearly all have reported on.
+	sharedMs, heardMs, gapMs int64
 	// ofPanel says that only a large room's panel was counted.
 	ofPanel bool
 }
@@ -90,19 +93,26 @@ func (o *observer) othersIn(grid *window.Grid, series []window.Series, gap clock
 			}
 		}
 	}
-	hit := make([]int64, 0, seconds)
+	type count struct{ watching, without int64 }
+	inGap := make([]count, 0, seconds)
 	for step := range seconds {
-		second := clock.Span{From: origin + int64(step)*1000, To: origin + int64(step+1)*1000}
 		watching, without := countAt(streams, step)
-		if second.From < gap.From {
+		if origin+int64(step)*1000 < gap.From {
 			f.watching = max(f.watching, watching-1) // the person was still among them
-		} else if watching > 0 {
-			f.watching, f.heardMs, hit = max(f.watching, watching), f.heardMs+1000, append(hit, without)
+		} else {
+			f.reporting, inGap = max(f.reporting, watching), append(inGap, count{watching, without})
 		}
 	}
-	for _, without := range hit {
-		if f.hit = max(f.hit, without); without*100 >= sharedPercent*f.watching && without >= min(2, f.watching) {
+	f.watching = max(f.watching, f.reporting)
+	many := func(people int64) bool { return people*100 >= sharedPercent*f.watching && people >= min(2, f.watching) }
+	for _, second := range inGap {
+		f.hit = max(f.hit, second.without)
+		if many(second.without) {
 			f.sharedMs += 1000
+		}
+		// Those who have not reported may have shared a trouble, if they are many.
+		if !many(f.watching - second.watching) {
+			f.heardMs += 1000
 		}
 	}
 	return f

@@ -7,6 +7,8 @@
 // Somebody to whom nothing happened has no observation. What is ordinary in a meeting, such as a mute of a minute, is
 // therefore observed only if the complaint points to it.
 //
+// An observation is about a person, over all their sessions, and must agree with what the others received.
+//
 // Each observation starts from the person's own reports, which the rules have read already. The room is asked only to
 // confirm what those suggest, so the usual ticket takes no further round.
 package observation
@@ -35,7 +37,13 @@ const (
 type Room interface {
 	// Accounts returns the sessions of some participants, with the reports that a verdict on the span reads.
 	Accounts(participants []string) ([]account.Account, error)
-	// Audience returns how the streams that the person sent fared around the span.
+	// Stays returns when the backend and the reports have some participants in the room.
+	Stays(participants []string) ([]Stay, error)
+	// Present returns who was in the room during a span. Of a crowd it returns nobody.
+	Present(clock.Span) (participants []string, crowd bool, _ error)
+	// OnRelay returns up to so many of those who were reporting from a relay at a time.
+	OnRelay(relay string, at int64, limit int) (participants []string, _ error)
+	// Audience returns how the streams that the person sent fared, in the episode.AudienceGrid of the span.
 	Audience() ([]window.Series, error)
 	Grid(window.Grid) ([]window.Series, error)
 	// OfPanel reports whether the grids so far have counted only a large room's panel.
@@ -44,10 +52,20 @@ type Room interface {
 	Reports(ends clock.Span) (int, error)
 }
 
+// Stay is the time for which a session is known to have been in the room.
+type Stay struct {
+	Participant, Name string
+	clock.Span
+	// Open says that nothing tells when it ended.
+	Open bool
+}
+
 // Ticket is whom and what a verdict is about.
 type Ticket struct {
 	Participant string
 	Span        clock.Span
+	// SpanInWords is how a customer is told of it.
+	SpanInWords string
 	// Complaints are in the order in which they are answered.
 	Complaints []verdict.Complaint
 	// Now is when it is asked. Once the span is closed, it is the end of time, so that a recording gives the same.
@@ -104,6 +122,9 @@ type found struct {
 // isAll reports whether it leaves nothing else to tell of its time, as the person got nothing that we know of.
 func (f *found) isAll() bool { return f.Kind == verdict.NoReports || f.Kind == verdict.NeverConnected }
 
+// isChoice reports whether it is only that somebody had a device off, which is ordinary for a while.
+func (f *found) isChoice() bool { return f.Kind == verdict.Muted || f.Kind == verdict.NotSending }
+
 func (f *found) span() clock.Span { return clock.Span{From: f.Start, To: f.End} }
 
 // note adds an observation. The result is valid until the next one.
@@ -119,115 +140,4 @@ func (o *observer) first(fits func(f found) bool) *found {
 		return &o.found[i]
 	}
 	return nil
-}
-
-// person is the one who complains, or a sender whom they took in.
-type person struct {
-	participant, name string
-	accounts          []account.Account
-	complains         bool
-}
-
-// personOf picks one participant's accounts. They go by the name of their latest session that has one.
-func personOf(participant string, accounts []account.Account, complains bool) person {
-	p, joined := person{participant: participant, complains: complains}, clock.Always.From
-	for _, a := range accounts {
-		if a.Session.Participant != participant {
-			continue
-		}
-		p.accounts = append(p.accounts, a)
-		if a.Session.Name != "" && a.Session.JoinedAt > joined {
-			p.name, joined = a.Session.Name, a.Session.JoinedAt
-		}
-	}
-	p.name = cmp.Or(p.name, participant)
-	return p
-}
-
-// test is a question to one report.
-type test func(*account.Placed) bool
-
-// longest returns the longest part of a span that one session's reports tell of without a break, and all pass a test in.
-func (p *person) longest(span clock.Span, passes test) (best clock.Span) {
-	for _, a := range p.accounts {
-		var run clock.Span
-		for i := range a.Reports {
-			r := &a.Reports[i]
-			if !r.Interval().Overlaps(span) || !passes(r) {
-				run = clock.Span{}
-				continue
-			}
-			if i > 0 && a.Reports[i-1].Seq+1 != r.Seq {
-				run = clock.Span{}
-			}
-			if run = run.Cover(r.Interval().Intersect(span)); run.Length() > best.Length() {
-				best = run
-			}
-		}
-	}
-	return best
-}
-
-// ever reports whether any report on a span passes a test.
-func (p *person) ever(span clock.Span, passes test) bool {
-	for _, a := range p.accounts {
-		for i := range a.Reports {
-			if r := &a.Reports[i]; r.Interval().Overlaps(span) && passes(r) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// latestBy returns the last of the person's reports that ends by a time and passes a test, or nil.
-func (p *person) latestBy(t int64, passes test) (latest *account.Placed) {
-	for _, a := range p.accounts {
-		for i := range a.Reports {
-			if r := &a.Reports[i]; r.At.End <= t && (latest == nil || r.At.End > latest.At.End) && passes(r) {
-				latest = r
-			}
-		}
-	}
-	return latest
-}
-
-func anyReport(*account.Placed) bool { return true }
-
-// extent is the time that a session's reports tell of.
-func extent(a *account.Account) clock.Span {
-	if len(a.Reports) == 0 {
-		return clock.Span{}
-	}
-	return a.Reports[0].Interval().Cover(a.Reports[len(a.Reports)-1].Interval())
-}
-
-func saidLast(a *account.Account) bool {
-	return len(a.Reports) > 0 && a.Reports[len(a.Reports)-1].Last.On()
-}
-
-// linked reports whether the session's connection was up, as far as its client says.
-func linked(r *account.Placed) bool { return r.Connection == 0 || r.Connection == report.Connected }
-
-// arrives reports whether a track brought anything. One that is not counted is taken to.
-func arrives(t *report.Received) bool { return !t.Packets.Known() || t.Packets.Int() > 0 }
-
-func receives(r *account.Placed) bool {
-	for i := range r.Received {
-		if arrives(&r.Received[i]) {
-			return true
-		}
-	}
-	return false
-}
-
-// sendersIn returns, in order, whose tracks a report was taking in.
-func sendersIn(r *account.Placed, but string) (senders []string) {
-	for i := range r.Received {
-		if t := &r.Received[i]; !t.Paused.On() && t.From != but {
-			senders = append(senders, t.From)
-		}
-	}
-	slices.Sort(senders)
-	return slices.Compact(senders)
 }

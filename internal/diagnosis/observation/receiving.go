@@ -1,6 +1,7 @@
 package observation
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
@@ -12,62 +13,82 @@ import (
 const (
 	// mostSenders is how many senders' reports are read for an observation. Of more, no one explains a complaint.
 	mostSenders = 4
-	// slowRoundTripMs is the round trip above which people talk over each other.
-	slowRoundTripMs = 1000
 	// unplayedMs is the shortest stretch of sound that counts as not played.
 	unplayedMs = 2000
 )
 
 // senderAbsent observes a time in which the person got nothing, because all whom they had been taking in had left.
 func (o *observer) senderAbsent() error {
-	empty := o.self.longest(o.Span, func(r *account.Placed) bool { return linked(r) && !receives(r) })
-	if empty.Length() < noticedMs || o.isEpisode(empty) {
-		return nil
+	idle := o.self.when(o.Span, linked).without(o.self.when(o.Span, receives))
+	empty := idle.longest()
+	if empty.Length() >= noticedMs && o.isEpisode(empty) {
+		// In an outage the tracks stay listed. The platform takes them away once their sender has gone.
+		empty = idle.without(o.self.when(o.Span, listsTracks)).longest()
 	}
-	if onAnotherDevice := o.self.ever(empty.Widen(-handOverMs/2, -handOverMs/2), receives); onAnotherDevice {
+	if empty.Length() < noticedMs {
 		return nil
 	}
 	before := o.self.latestBy(empty.From+handOverMs, receives)
 	if before == nil {
 		return nil
 	}
-	senders, err := o.senders(sendersIn(before, o.Participant))
-	if err != nil || len(senders) == 0 {
+	senders := sendersIn(before, o.Participant)
+	if len(senders) == 0 || len(senders) > mostSenders {
+		return nil
+	}
+	stays, err := o.room.Stays(senders)
+	if err != nil {
 		return err
 	}
-	for i := range senders {
-		empty = empty.Intersect(senders[i].absenceAfter(before.At.End))
+	var names []string
+	for _, sender := range senders {
+		absence, name := absenceAfter(stays, sender, before.At.End)
+		empty, names = empty.Intersect(absence), append(names, name)
 	}
 	if empty.Length() >= noticedMs {
 		// It has no side, as the relay may have thrown them out.
-		o.note(verdict.SenderAbsent, empty, absentWords(senders, empty), verdict.OfNoSound)
+		o.note(verdict.SenderAbsent, empty, absentWords(names, empty), verdict.OfNoSound)
 	}
 	return nil
 }
 
-// isEpisode reports whether most of a span is one. The rules have then read the senders, and found that there was something to receive.
+func listsTracks(r *account.Placed) bool { return len(r.Received) > 0 }
+
+// isEpisode reports whether most of a span is one.
 func (o *observer) isEpisode(span clock.Span) bool {
 	return slices.ContainsFunc(episodesOf(o.verdict), func(e clock.Span) bool { return 2*e.Intersect(span).Length() > span.Length() })
 }
 
-// absenceAfter returns the time from the end of the person's stay at a moment until their next.
-// It is empty unless that stay ended with a last report, as silence may be a straggler's.
-func (p *person) absenceAfter(t int64) clock.Span {
-	absence := clock.Always
-	for i := range p.accounts {
-		switch a := &p.accounts[i]; {
-		case a.Session.JoinedAt > t:
-			absence.To = min(absence.To, a.Session.JoinedAt)
-		case saidLast(a):
-			absence.From = max(absence.From, extent(a).To)
-		case extent(a).To > t-overdueMs:
-			return clock.Span{}
+// absenceAfter returns the time from the end of a participant's stay at a moment until their next, and their name.
+// It is empty unless their app or the backend has told of that end, as silence may be a straggler's.
+func absenceAfter(stays []Stay, participant string, t int64) (absence clock.Span, name string) {
+	absence, name = clock.Always, participant
+	for _, s := range stays {
+		if s.Participant != participant {
+			continue
+		}
+		switch {
+		case s.From > t:
+			absence.To = min(absence.To, s.From)
+		case s.To <= t-overdueMs:
+		case s.Open:
+			return clock.Span{}, name
+		default:
+			absence.From, name = max(absence.From, s.To), cmp.Or(s.Name, name)
 		}
 	}
-	if absence.From < t-overdueMs {
-		return clock.Span{}
+	if absence.From == clock.Always.From {
+		return clock.Span{}, name
 	}
-	return absence
+	return absence, name
+}
+
+// witnesses reads the reports of the first few of some participants, but for one.
+func (o *observer) witnesses(participants []string, but string) ([]person, error) {
+	participants = slices.DeleteFunc(participants, func(p string) bool { return p == but })
+	slices.Sort(participants)
+	participants = slices.Compact(participants)
+	return o.senders(participants[:min(len(participants), mostSenders)])
 }
 
 // senders reads the reports of a few participants, and of nobody if they are more.
@@ -97,35 +118,6 @@ func (o *observer) notPlayed() error {
 	return nil
 }
 
-func (o *observer) ownDelay() error {
-	o.delayOf(o.self)
-	return nil
-}
-
-func (o *observer) delayOf(p person) {
-	// In an outage the round trip goes stale, so it counts only while the relay is heard.
-	span := p.longest(o.Span, func(r *account.Placed) bool {
-		return r.RTT.Int() > slowRoundTripMs && r.UnheardMs.Int() <= 0 && (len(r.Received) == 0 || receives(r))
-	})
-	least := int64(lastingMs)
-	if o.complainsOf(verdict.OfDelay) {
-		least = noticedMs
-	}
-	if span.Length() < least {
-		return
-	}
-	var trips []int64
-	for _, a := range p.accounts {
-		for i := range a.Reports {
-			if r := &a.Reports[i]; r.Interval().Overlaps(span) && r.RTT.Int() > slowRoundTripMs {
-				trips = append(trips, r.RTT.Int())
-			}
-		}
-	}
-	slices.Sort(trips)
-	o.note(verdict.Delay, span, delayWords(p, trips[len(trips)/2], span), verdict.OfDelay)
-}
-
 // sendersSide looks among the senders for what the person's own reports do not explain. It takes a round, so only a complaint starts it.
 func (o *observer) sendersSide() error {
 	// Words that were not recognised may mean either, unless an episode explains them.
@@ -135,7 +127,7 @@ func (o *observer) sendersSide() error {
 	if !late && !soundless {
 		return nil
 	}
-	last := o.self.latestBy(o.Span.To, func(r *account.Placed) bool { return len(r.Received) > 0 })
+	last := o.self.latestBy(o.Span.To, listsTracks)
 	if last == nil {
 		return nil
 	}
@@ -143,21 +135,29 @@ func (o *observer) sendersSide() error {
 	if err != nil {
 		return err
 	}
+	var silent times
+	if soundless {
+		silent = o.silenceOf(senders)
+	}
 	for _, sender := range senders {
 		if late {
-			o.delayOf(sender)
+			err = cmp.Or(err, o.delayOf(sender))
 		}
-		if !soundless {
-			continue
-		}
-		// With another voice to hear, one muted sender is no reason for silence.
-		off := sender.longest(o.Span, microphone.off)
-		spoke := func(other person) bool {
-			return other.ever(off, microphone.on) && other.participant != sender.participant
-		}
-		if !slices.ContainsFunc(senders, spoke) {
-			o.switchedOff(sender, microphone, noticedMs, verdict.OfNoSound)
-		}
+		o.switchedOff(sender, microphone, silent, noticedMs, verdict.OfNoSound)
 	}
-	return nil
+	return err
+}
+
+// silenceOf returns when the person was there and had no voice to hear. With another voice, one muted sender is no reason for silence.
+// A muted track may still bring packets, so a sender's word counts for the tracks that it lists, and arrival for the rest.
+func (o *observer) silenceOf(senders []person) times {
+	silent, reported := o.self.when(o.Span, anyReport), map[string]map[string]bool{}
+	for _, sender := range senders {
+		silent, reported[sender.participant] = silent.without(sender.when(o.Span, microphone.on)), sender.tracks(microphone)
+	}
+	return silent.without(o.self.when(o.Span, func(r *account.Placed) bool {
+		return slices.ContainsFunc(r.Received, func(t report.Received) bool {
+			return t.Kind == report.Audio && arrives(&t) && t.Expected() && !reported[t.From][t.Track]
+		})
+	}))
 }

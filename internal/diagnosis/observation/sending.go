@@ -1,6 +1,7 @@
 package observation
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/episode"
@@ -14,8 +15,9 @@ import (
 const (
 	// unforwardedMs is how long a track must have gone to nobody. By then its audience's gathered reports have come.
 	unforwardedMs = 2 * lastingMs
-	// silencePPS is the most packets a second of a microphone whose encoder hears nothing. It then sends two or three.
-	silencePPS = 5
+	// silencePPS is the most packets a second of a microphone whose encoder hears nothing, and leaves silence out (DTX).
+	// Chromium then sends four to nine, and fifty while somebody speaks. Without DTX, silence is sent as speech is.
+	silencePPS = 12
 )
 
 // device is a microphone or a camera.
@@ -41,7 +43,6 @@ func (d device) state(r *account.Placed) (listed, on bool) {
 }
 
 func (d device) on(r *account.Placed) bool     { _, on := d.state(r); return on }
-func (d device) off(r *account.Placed) bool    { return !d.on(r) }
 func (d device) listed(r *account.Placed) bool { listed, _ := d.state(r); return listed }
 func (d device) muted(r *account.Placed) bool  { listed, on := d.state(r); return listed && !on }
 
@@ -63,25 +64,23 @@ func (o *observer) ownSending() error {
 	if o.first(func(f found) bool { return f.Kind == verdict.NeverConnected }) != nil {
 		return nil
 	}
+	var err error
 	unseen := o.complainsOf(verdict.OfNotSeen)
 	if unseen {
-		o.switchedOff(o.self, camera, noticedMs, verdict.OfNotSeen)
-		if err := o.notForwarded(camera, verdict.OfNotSeen); err != nil {
-			return err
-		}
+		err = cmp.Or(o.notForwarded(camera, verdict.OfNotSeen), o.ownSwitchedOff(camera, noticedMs, verdict.OfNotSeen))
 	}
 	switch {
 	case o.complainsOf(verdict.OfNotHeard):
-		o.switchedOff(o.self, microphone, noticedMs, verdict.OfNotHeard)
+		err = cmp.Or(err, o.ownSwitchedOff(microphone, noticedMs, verdict.OfNotHeard))
 		o.silentMicrophone()
 	case unseen, !o.meantToSpeak():
-		return nil
+		return err
 	case o.self.ever(clock.Always, microphone.on):
 	case o.self.ever(o.Span, microphone.listed) || o.self.ever(o.Span, hearsOthers) && o.self.ever(o.Span, camera.on):
 		// Sending no sound is ordinary in a room of pictures alone, and for a speaker whose turn has not come.
-		o.switchedOff(o.self, microphone, lastingMs, verdict.OfNotHeard)
+		err = o.ownSwitchedOff(microphone, lastingMs, verdict.OfNotHeard)
 	}
-	return o.notForwarded(microphone, verdict.OfNotHeard)
+	return cmp.Or(err, o.notForwarded(microphone, verdict.OfNotHeard))
 }
 
 // meantToSpeak reports whether the person is one of a few on a stage. In a large meeting, most stay muted.
@@ -97,19 +96,56 @@ func hearsOthers(r *account.Placed) bool {
 	return slices.ContainsFunc(r.Received, func(t report.Received) bool { return t.Kind == report.Audio })
 }
 
+// tracks returns the ids of the device's tracks that the person's reports list.
+func (p *person) tracks(d device) map[string]bool {
+	ids := map[string]bool{}
+	for _, a := range p.accounts {
+		for i := range a.Reports {
+			for _, t := range a.Reports[i].Sent {
+				if t.Kind == d.kind {
+					ids[t.Track] = true
+				}
+			}
+		}
+	}
+	return ids
+}
+
+// ownSwitchedOff is switchedOff for the person who complains. Another session of theirs may have sent what no report
+// tells of, as an encoder does, and then the audience has a track that the reports lack.
+func (o *observer) ownSwitchedOff(d device, leastMs int64, answers verdict.Complaint) error {
+	unexplained := o.self.when(o.Span, anyReport).without(o.self.when(o.Span, d.on))
+	if len(o.self.accounts) > 1 && unexplained.longest().Length() >= leastMs {
+		grid := window.Grid{Span: o.Span, From: []string{o.Participant}}
+		series, err := o.room.Grid(grid)
+		if err != nil {
+			return err
+		}
+		reported := o.self.tracks(d)
+		unexplained = unexplained.without(takenIn(grid, series, func(s window.Stream) bool {
+			return s.From == o.Participant && s.Kind == d.kind && !reported[s.Track]
+		}))
+	}
+	o.switchedOff(o.self, d, unexplained, leastMs, answers)
+	return nil
+}
+
 // switchedOff observes a device that was muted for at least so long, or else one of which the app sent no track.
-func (o *observer) switchedOff(p person, d device, leastMs int64, answers verdict.Complaint) {
-	throughout := !p.ever(o.Span, d.on)
-	muted := p.longest(o.Span, d.muted)
-	unsent := p.longest(o.Span, func(r *account.Placed) bool { return linked(r) && !d.listed(r) })
+// It looks only at the time in which nothing of that kind is known to have been sent.
+func (o *observer) switchedOff(p person, d device, silent times, leastMs int64, answers verdict.Complaint) {
+	muted := p.when(o.Span, d.muted).within(silent).longest()
+	unsent := p.when(o.Span, linked).without(p.when(o.Span, d.listed)).within(silent).longest()
+	throughout := func(off clock.Span) bool {
+		return !p.ever(o.Span, d.on) && off.Length()+lastingMs >= o.reportedMs()
+	}
 	var f *found
 	switch {
 	case muted.Length() >= leastMs && slices.ContainsFunc(p.accounts, episode.BeliesItsMutes):
 		return
 	case muted.Length() >= leastMs:
-		f = o.note(verdict.Muted, muted, mutedWords(p, d, muted, throughout), answers)
+		f = o.note(verdict.Muted, muted, mutedWords(p, d, muted, throughout(muted)), answers)
 	case unsent.Length() >= max(leastMs, lastingMs):
-		f = o.note(verdict.NotSending, unsent, notSendingWords(p, d, unsent, throughout), answers)
+		f = o.note(verdict.NotSending, unsent, notSendingWords(p, d, unsent, throughout(unsent)), answers)
 	default:
 		return
 	}
@@ -129,27 +165,57 @@ func (o *observer) silentMicrophone() {
 	}
 }
 
-// notForwarded observes a device that sent to the relay while others were in the room, none of whom took it in.
+// notForwarded observes a device that sent to the relay while others were connected, none of whom took it in.
 func (o *observer) notForwarded(d device, answers verdict.Complaint) error {
-	sending := o.self.longest(o.Span, func(r *account.Placed) bool { return linked(r) && d.packets(r) > 0 })
-	if sending.Length() < unforwardedMs {
+	sends := func(r *account.Placed) bool { return linked(r) && d.packets(r) > 0 }
+	if o.self.longest(o.Span, sends).Length() < unforwardedMs {
 		return nil
 	}
 	audience, err := o.room.Audience()
-	taken := func(s window.Series) bool { return s.From == o.Participant && s.Kind == d.kind }
-	if err != nil || slices.ContainsFunc(audience, taken) {
+	if err != nil {
 		return err
 	}
-	others, err := o.room.Reports(sending)
+	taken := takenIn(episode.AudienceGrid(o.Span), audience, func(s window.Stream) bool { return s.From == o.Participant && s.Kind == d.kind })
+	// A relay may pass on only the loudest few, so a gap proves nothing. It takes a whole stay in which nobody subscribed.
+	var sending clock.Span
+	for i := range o.self.accounts {
+		stay := person{accounts: o.self.accounts[i : i+1]}
+		sinceHandOver := extent(&stay.accounts[0]).Widen(-handOverMs, 0)
+		if own := stay.longest(o.Span, sends); own.Length() > sending.Length() && taken.within(times{sinceHandOver}) == nil {
+			sending = own
+		}
+	}
+	if sending.Length() < unforwardedMs {
+		return nil
+	}
+	awaited, err := o.othersWereConnected(sending)
+	if awaited {
+		o.note(verdict.NotForwarded, sending, notForwardedWords(o.self, d, sending), answers)
+	}
+	return err
+}
+
+// othersWereConnected reports whether somebody else could have received a track for some of a span.
+func (o *observer) othersWereConnected(span clock.Span) (bool, error) {
+	others, err := o.room.Reports(span)
 	for _, a := range o.self.accounts {
 		for i := range a.Reports {
-			if sending.Contains(a.Reports[i].At.End) {
+			if span.Contains(a.Reports[i].At.End) {
 				others--
 			}
 		}
 	}
-	if err == nil && int64(others)*report.DefaultDur >= lastingMs {
-		o.note(verdict.NotForwarded, sending, notForwardedWords(o.self, d, sending), answers)
+	if err != nil || int64(others)*report.DefaultDur < lastingMs {
+		return false, err
 	}
-	return err
+	if o.self.when(span, receives).totalMs() >= lastingMs {
+		return true, nil
+	}
+	present, crowd, err := o.room.Present(span)
+	if crowd || err != nil {
+		return crowd, err
+	}
+	witnesses, err := o.witnesses(present, o.Participant)
+	connected := func(r *account.Placed) bool { return !cutOff(r) }
+	return slices.ContainsFunc(witnesses, func(w person) bool { return w.when(span, connected).totalMs() >= lastingMs }), err
 }

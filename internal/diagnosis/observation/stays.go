@@ -16,6 +16,9 @@ import (
 // handOverMs is by how much a stay may outlast the start of the one that replaces it.
 const handOverMs = 3000
 
+// backgroundMs is how seldom a browser lets a tab in the background report.
+const backgroundMs = 60_000
+
 // removals are the words by which a left_reason says that the stay was ended for the person.
 var removals = []string{"removed", "kicked", "kick", "banned", "ejected", "evicted", "moderator", "duplicate", "replaced"}
 
@@ -113,16 +116,38 @@ func (o *observer) removed() error {
 		if reason == "" {
 			continue
 		}
-		at := s.LeftAt
-		if i := slices.IndexFunc(o.Accounts, func(a account.Account) bool { return a.Session.ID == s.ID }); at == 0 && i >= 0 {
-			at = extent(&o.Accounts[i]).To
+		var own account.Account
+		if i := slices.IndexFunc(o.Accounts, func(a account.Account) bool { return a.Session.ID == s.ID }); i >= 0 {
+			own = o.Accounts[i]
 		}
-		if o.Span.Contains(at) {
+		if at := cmp.Or(s.LeftAt, extent(&own).To); o.Span.Contains(at) && !o.wasStale(&own, at) {
 			o.note(verdict.Removed, clock.Instant(at), removedWords(o.self, reason), verdict.OfBeingDropped, verdict.OfFailedJoin)
 			break
 		}
 	}
 	return nil
+}
+
+// wasStale reports whether a session had lost its connection, and its person had joined again, when the platform ended it.
+// That threw nobody out.
+func (o *observer) wasStale(a *account.Account, ended int64) bool {
+	successor := slices.IndexFunc(o.self.accounts, func(next account.Account) bool {
+		return next.Session.JoinedAt > a.Session.JoinedAt && next.Session.JoinedAt <= ended+handOverMs
+	})
+	if successor < 0 {
+		return false
+	}
+	by := min(ended, o.self.accounts[successor].Session.JoinedAt)
+	last := (&person{accounts: []account.Account{*a}}).latestBy(by, anyReport)
+	return last != nil && (cutOff(last) || by-last.At.End > longestSilence(last))
+}
+
+// longestSilence is for how long after a report its session may live and have sent no other.
+func longestSilence(r *account.Placed) int64 {
+	if r.Hidden.On() {
+		return backgroundMs + overdueMs
+	}
+	return overdueMs
 }
 
 // rejoined observes the times between one stay and the next. A second device beside the first is none.
@@ -134,24 +159,26 @@ func (o *observer) rejoined() error {
 	slices.SortFunc(stays, func(a, b account.Account) int {
 		return cmp.Or(cmp.Compare(a.Session.JoinedAt, b.Session.JoinedAt), strings.Compare(a.Session.ID, b.Session.ID))
 	})
+	heardUntil := o.self.latestBy(clock.Always.To, anyReport)
 	var all clock.Span
-	var times int
+	var count int
 	var awayMs int64
-	for i, lastToEnd := 1, 0; i < len(stays); i++ {
-		earlier, later := &stays[lastToEnd], &stays[i]
-		left, back := extent(earlier).To, later.Session.JoinedAt
-		// One that sent no last report may only be gathering, until the next has gone on for longer than that takes.
-		ended := saidLast(earlier) || extent(later).To-left > overdueMs
-		away := clock.Span{From: min(left, back-1), To: back}
-		if ended && left <= back+handOverMs && away.Overlaps(o.Span) {
-			all, times, awayMs = all.Cover(away), times+1, awayMs+away.Length()
+	left := clock.Always.From
+	for i := range stays {
+		stay := &stays[i]
+		back := stay.Session.JoinedAt
+		if away := (clock.Span{From: min(left, back-1), To: back}); i > 0 && left <= back+handOverMs && away.Overlaps(o.Span) {
+			all, count, awayMs = all.Cover(away), count+1, awayMs+away.Length()
 		}
-		if extent(later).To > left {
-			lastToEnd = i
+		// One that sent no last report may still be there, until another has gone on for longer than it can be silent.
+		last := &stay.Reports[len(stay.Reports)-1]
+		if !last.Last.On() && heardUntil.At.End-last.At.End <= longestSilence(last) {
+			break
 		}
+		left = max(left, last.At.End)
 	}
-	if times > 0 {
-		o.note(verdict.Rejoined, all, rejoinedWords(o.self, times, awayMs), verdict.OfBeingDropped, verdict.OfFailedJoin)
+	if count > 0 {
+		o.note(verdict.Rejoined, all, rejoinedWords(o.self, count, awayMs), verdict.OfBeingDropped, verdict.OfFailedJoin)
 	}
 	return nil
 }

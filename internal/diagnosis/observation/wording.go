@@ -16,6 +16,8 @@ type words struct {
 	advice string
 	// told is the clause for the customer, and next what they can do. Neither has an id or a name.
 	told, next string
+	// elsewhere says that the cause was not at the person who complains.
+	elsewhere bool
 }
 
 func seconds(ms int64) string { return fmt.Sprintf("%d s", max(1, (ms+500)/1000)) }
@@ -35,23 +37,15 @@ func (p *person) whose() string {
 	return "the presenter's"
 }
 
-// advise picks the advice on the person who complains, or that on a sender.
-func (p *person) advise(own, sender string) string {
+// counselled adds the counsel on the person who complains, or the advice on a sender, about whom a customer can do nothing.
+func (p *person) counselled(w words, ownAdvice, ownNext, onSender string) words {
 	if p.complains {
-		return own
+		w.advice, w.next = ownAdvice, ownNext
+	} else {
+		w.advice, w.elsewhere = fmt.Sprintf(onSender, p.name), true
 	}
-	return "Nothing to fix at this viewer: " + fmt.Sprintf(sender, p.name)
+	return w
 }
-
-// suggest is what the customer can do, which is nothing about a sender.
-func (p *person) suggest(own string) string {
-	if p.complains {
-		return own
-	}
-	return nothingToChange
-}
-
-const nothingToChange = "You do not need to change anything."
 
 func unmeasuredWords(p person) words {
 	return words{
@@ -86,7 +80,7 @@ func removedWords(p person, reason string) words {
 	return words{
 		clause: fmt.Sprintf("%s's stay was ended for them, with the reason %q", p.name, reason),
 		advice: "The platform ended this stay. Its own log says who did that, and why.",
-		told:   "your stay was ended from our side, and not by your connection",
+		told:   "your stay was ended from our side",
 		next:   "A moderator, or joining from a second device, can do that.",
 	}
 }
@@ -105,21 +99,17 @@ func rejoinedWords(p person, times int, awayMs int64) words {
 	return w
 }
 
-func absentWords(senders []person, span clock.Span) words {
-	var names []string
-	for _, s := range senders {
-		names = append(names, s.name)
-	}
+func absentWords(names []string, span clock.Span) words {
 	were := "was"
-	if len(senders) > 1 {
+	if len(names) > 1 {
 		were = "were"
 	}
 	who := strings.Join(names, " and ")
 	return words{
-		clause: fmt.Sprintf("%s %s out of the room for %s, so there was nothing to receive", who, were, seconds(span.Length())),
-		advice: fmt.Sprintf("Nothing to fix at this viewer: ask %s whether they left on purpose.", who),
-		told:   "whoever you were watching was out of the room for " + seconds(span.Length()) + ", so there was nothing to show",
-		next:   nothingToChange,
+		clause:    fmt.Sprintf("%s %s out of the room for %s, so there was nothing to receive", who, were, seconds(span.Length())),
+		advice:    fmt.Sprintf("Ask %s whether they left on purpose.", who),
+		told:      "whoever you were watching was out of the room for " + seconds(span.Length()) + ", so there was nothing to show",
+		elsewhere: true,
 	}
 }
 
@@ -132,34 +122,41 @@ func notPlayedWords(p person, span clock.Span) words {
 	}
 }
 
-func delayWords(p person, tripMs int64, span clock.Span) words {
+func delayWords(p person, tripMs int64, span clock.Span, others delayed) words {
 	trip := fmt.Sprintf("%.1f s", float64(tripMs)/1000)
-	return words{
+	w := words{
 		clause: fmt.Sprintf("%s's round trip to the relay was %s for %s, so picture and sound came late", p.name, trip, seconds(span.Length())),
-		advice: p.advise("Ask them to switch off a VPN and to stop other transfers, or to try another network.", "ask %s to switch off a VPN and to stop other transfers."),
-		told:   fmt.Sprintf("%s connection to our servers had a delay of about %s, so picture and sound came late", p.whose(), trip),
-		next:   p.suggest("Switching off a VPN, stopping other transfers, or another network usually helps."),
+		told:   fmt.Sprintf("picture and sound took about %s longer on their way through our servers", trip),
 	}
+	switch {
+	case others.shared():
+		w.clause += fmt.Sprintf(", and it was as slow for %d of the %d compared on that relay", others.slow, others.compared)
+		w.advice = "Others had it too. Unless they all share one network, pass the relay and the time on to operations."
+		w.told, w.next = w.told+", for others too", "We are sorry."
+	case others.relayBlamed:
+		w.advice, w.next = "That relay was failing, so pass the delay on to operations too.", "We are sorry."
+	case others.compared == 0:
+		w.advice = "Nobody else was on that relay, so the delay may be the relay's or " + p.name + "'s. Ask operations about its load first."
+		w.next = "We cannot tell which end was slow."
+	default:
+		w.told = fmt.Sprintf("%s connection to our servers had a delay of about %s, so picture and sound came late", p.whose(), trip)
+		return p.counselled(w, "Ask them to switch off a VPN and to stop other transfers, or to try another network.",
+			"Switching off a VPN, stopping other transfers, or another network usually helps.", "Ask %s to switch off a VPN and to stop other transfers.")
+	}
+	return w
 }
 
 func mutedWords(p person, d device, span clock.Span, throughout bool) words {
 	how := fmt.Sprintf("%s was %s %s", d.name, d.switchedOff, lasting(span, throughout))
-	return words{
-		clause: p.name + "'s " + how,
-		advice: p.advise("Show them where to switch the "+d.name+" on in the app.", "%s had the "+d.name+" "+d.switchedOff+"."),
-		told:   p.whose() + " " + how,
-		next:   p.suggest("Please check its button in the app next time."),
-	}
+	return p.counselled(words{clause: p.name + "'s " + how, told: p.whose() + " " + how},
+		"Show them where to switch the "+d.name+" on in the app.", "Please check its button in the app next time.", "%s had the "+d.name+" "+d.switchedOff+".")
 }
 
 func notSendingWords(p person, d device, span clock.Span, throughout bool) words {
 	how := fmt.Sprintf("app sent no %s %s", d.makes, lasting(span, throughout))
-	return words{
-		clause: p.name + "'s " + how,
-		advice: p.advise("Ask them to allow the "+d.name+" in the browser and in the system's settings, and check that their role may use it.", "ask %s whether the app may use the "+d.name+"."),
-		told:   p.whose() + " " + how,
-		next:   p.suggest("Please check that the app is allowed to use your " + d.name + "."),
-	}
+	return p.counselled(words{clause: p.name + "'s " + how, told: p.whose() + " " + how},
+		"Ask them to allow the "+d.name+" in the browser and in the system's settings, and check that their role may use it.",
+		"Please check that the app is allowed to use your "+d.name+".", "Ask %s whether the app may use the "+d.name+".")
 }
 
 func silentWords(p person, span clock.Span) words {
@@ -176,7 +173,7 @@ func notForwardedWords(p person, d device, span clock.Span) words {
 		clause: fmt.Sprintf("%s sent %s for %s, and nobody else in the room received it", p.name, d.makes, seconds(span.Length())),
 		advice: "Their " + d.name + " worked. Check their permission to publish and the others' subscriptions, and tell operations.",
 		told:   "your app was sending your " + d.makes + ", but it was not passed on to the others",
-		next:   nothingToChange,
+		next:   "We are sorry.",
 	}
 }
 
@@ -197,8 +194,12 @@ func meanwhileWords(f fared, relay string, sameStreams bool) words {
 		others = "the one other viewer " + where
 	}
 	switch {
-	case f.heardMs == 0:
+	case f.reporting == 0:
 		return words{clause: "No report has come from " + others + " either"}
+	case f.sharedMs == 0 && f.heardMs == 0:
+		return words{clause: fmt.Sprintf("Reports have come from only %d of %s", f.reporting, others)}
+	case f.sharedMs == 0 && f.heardMs+handOverMs <= f.gapMs:
+		return words{clause: fmt.Sprintf("How %s fared is known for only %s of those %s, in which they shared no trouble", others, seconds(f.heardMs), seconds(f.gapMs))}
 	case f.sharedMs == 0:
 		return words{clause: "No trouble was shared by " + others}
 	case f.watching == 1:
@@ -210,8 +211,6 @@ func meanwhileWords(f fared, relay string, sameStreams bool) words {
 // blindSpot is what the reports do not measure of a complaint.
 type blindSpot struct {
 	what, advice, next string
-	// whole says that they measure nothing of it, so that not even an episode answers the complaint.
-	whole bool
 }
 
 func (s blindSpot) reply() string {
@@ -223,17 +222,22 @@ const (
 	unrecognised    = "a complaint that was not recognised"
 	checkedSentence = "The ticket may complain of something that was not recognised: only lost picture or speech, the connection and its delay were checked."
 	checkedAdvice   = "Give no all-clear before you have read what they complain of."
-	checkedReply    = "We checked only for lost picture or sound, and for a broken or slow connection, so our records cannot rule out anything else that you describe."
+	// besideEpisode takes the place of checkedAdvice if there was one.
+	besideEpisode = "Check that this episode is what they complain of."
+	checkedReply  = "We checked only for lost picture or sound, and for a broken or slow connection, so our records cannot rule out anything else that you describe."
 )
+
+// onlyLosses keeps an all-clear true if its ticket's complaint was misread.
+const onlyLosses = "That check finds only lost picture or sound, so please tell us if your trouble was something else."
 
 var blindSpots = map[verdict.Complaint]blindSpot{
 	verdict.OfEcho: {
-		what: "echo", whole: true,
+		what:   "echo",
 		advice: "Echo usually comes from another participant's loudspeaker: ask who was not using a headset.",
 		next:   "It usually stops once everybody who speaks uses a headset.",
 	},
 	verdict.OfLipSync: {
-		what: "whether sound and picture were in step", whole: true,
+		what:   "whether sound and picture were in step",
 		advice: "Ask whether they used a wireless headset or a television, and whether reloading helped.",
 		next:   "Reloading the page, or a wired headset, often helps.",
 	},

@@ -1,6 +1,7 @@
 package ticketparse
 
 import (
+	"iter"
 	"slices"
 )
 
@@ -13,6 +14,14 @@ func (m *message) clauseAt(i int) extent {
 		return extent{}
 	}
 	return m.clauseOf(extent{i, i + 1})
+}
+
+// clauses yields the message's clauses in order.
+func (m *message) clauses() iter.Seq[extent] {
+	return func(yield func(extent) bool) {
+		for c := m.clauseAt(0); c.first < c.end && yield(c); c = m.clauseAt(c.end) {
+		}
+	}
 }
 
 // clauseOf returns the clauses that an extent lies in.

@@ -9,8 +9,18 @@ import (
 	"example.com/freezeframe/internal/diagnosis/verdict"
 )
 
-// noComplaint heads the phrases that only look like one.
-const noComplaint verdict.Complaint = "none"
+// Three heads in complaints.txt are no complaints.
+const (
+	// noComplaint heads the phrases that only look like one.
+	noComplaint verdict.Complaint = "none"
+	// halt heads those that tell of a freeze only in its plain form, as anything can be stuck or hang.
+	halt verdict.Complaint = "halt"
+	// ownMicrophone heads those that only name it, which is a complaint if the text has no other.
+	ownMicrophone verdict.Complaint = "microphone"
+)
+
+// Two words stand for names among those that phrases are sought in.
+const ownName, othersName = "ownname", "someone"
 
 // phrasebook has what each phrase stands for, by key. A key that only begins a longer phrase has "".
 type phrasebook map[string]string
@@ -25,9 +35,9 @@ func (b phrasebook) add(phrase, meaning string) {
 }
 
 // longest returns what the longest phrase that begins the words stands for, and its length. With none, that is "" and one word.
-func (b phrasebook) longest(words []string) (meaning string, length int) {
+func (b phrasebook) longest(words []word) (meaning string, length int) {
 	length = 1
-	for key, end := words[0], 1; ; key, end = key+" "+words[end], end+1 {
+	for key, end := words[0].text, 1; ; key, end = key+" "+words[end].text, end+1 {
 		found, listed := b[key]
 		if found != "" {
 			meaning, length = found, end
@@ -50,11 +60,11 @@ var synonyms = sync.OnceValue(func() phrasebook {
 })
 
 // plainly returns words with one form for all that mean the same, and without fillers.
-func plainly(words []string) (plain []string) {
+func plainly(words []word) (plain []word) {
 	for len(words) > 0 {
-		word, length := synonyms().longest(words)
-		if word != leftOut {
-			plain = append(plain, cmp.Or(word, words[0]))
+		form, length := synonyms().longest(words)
+		if form != leftOut {
+			plain = append(plain, word{cmp.Or(form, words[0].text), words[length-1].token})
 		}
 		words = words[length:]
 	}
@@ -64,7 +74,15 @@ func plainly(words []string) (plain []string) {
 var complaintPhrases = sync.OnceValue(func() phrasebook {
 	book := phrasebook{}
 	for head, phrase := range entries("complaints.txt") {
-		book.add(strings.Join(plainly(strings.Fields(phrase)), " "), head)
+		var words []word
+		for text := range strings.FieldsSeq(phrase) {
+			words = append(words, word{text: text})
+		}
+		var plain []string
+		for _, w := range plainly(words) {
+			plain = append(plain, w.text)
+		}
+		book.add(strings.Join(plain, " "), head)
 	}
 	return book
 })
@@ -74,18 +92,15 @@ var (
 	denials = []string{"no", "not", "never", "didnt", "without", "nothing", "neither", "kein", "keine", "nicht", "sans", "sin"}
 	// carriers take a denial on to the next phrase: "didn't get kicked out", "no echo or delay".
 	carriers = []string{"get", "been", "have", "had", "see", "notice", "experience", "or", "nor"}
-	// vagueHalts may tell of something else than a stop: "went green", "failed to start".
-	vagueHalts = []string{"went", "failed", "disconnected"}
-	// aspects follow a word for the picture, and can drop or stop while that goes on.
-	aspects = []string{"quality", "resolution", "brightness", "volume", "recording", "download", "upload", "link", "controls", "button", "chat"}
-	// notWatched is the media whose loss may lie in a person's own devices, where the reports do not see it.
-	notWatched = []string{"mic", "microphone", "camera", "webcam", "preview", "sound", "audio", "voice", "connection"}
 )
 
 // Complaints returns what the ticket is recognised to say went wrong, in order. It looks in the message that gives the time, and then in newer ones.
-func (t *Ticket) Complaints() (made []verdict.Complaint) {
-	for _, m := range slices.Concat([]*message{t.When.source}, t.When.newer) {
-		made, _ = m.complaints(made, m.all())
+func (t *Ticket) Complaints() []verdict.Complaint { return t.When.complaints(t.When.source) }
+
+// complaints is Complaints, with the source as it is marked.
+func (w *When) complaints(source *message) (made []verdict.Complaint) {
+	for _, m := range slices.Concat([]*message{source}, w.newer) {
+		made = m.recognised(made)
 	}
 	return made
 }
@@ -95,59 +110,46 @@ func (t *Ticket) Complaints() (made []verdict.Complaint) {
 // No list has every wording, so words are not taken for a freeze by default. If none is recognised, all that goes beyond
 // a person, a room, a time and courtesies is such a complaint. Beside a recognised one, it takes a clause of its own.
 func (t *Ticket) ComplaintsAs(read *Readings) []verdict.Complaint {
-	made, m := t.Complaints(), read.text
-	if slices.Contains(made, verdict.OfOther) {
+	made := read.text.withUnrecognised(t.When.complaints(read.text))
+	if slices.ContainsFunc(made, func(c verdict.Complaint) bool { return c != verdict.OfOther }) || len(t.When.older) == 0 {
 		return made
 	}
-	for c := m.clauseAt(0); c.first < c.end && len(made) == 0; c = m.clauseAt(c.end) {
-		if m.tellsOfAFreeze(c) {
-			made = append(made, verdict.OfFreeze)
-		}
-	}
-	for c := m.clauseAt(0); c.first < c.end; c = m.clauseAt(c.end) {
-		if len(made) == 0 && m.saysSomething(c) || len(made) > 0 && m.mayComplainToo(c) {
-			return append(made, verdict.OfOther)
+	// An answer to "When did it happen?" has only the time. The complaint is in the thread's first message.
+	first := t.When.older[len(t.When.older)-1].marking(read.text.complainant, "")
+	return adding(first.withUnrecognised(first.recognised(nil)), made...)
+}
+
+func adding(made []verdict.Complaint, more ...verdict.Complaint) []verdict.Complaint {
+	for _, c := range more {
+		if !slices.Contains(made, c) {
+			made = append(made, c)
 		}
 	}
 	return made
 }
 
-// tellsOfAFreeze reports whether a clause says, in whatever words, that what somebody was watching stopped or was lost. That is what the reports measure.
-func (m *message) tellsOfAFreeze(c extent) bool {
-	// A token can be a phrase, such as "my camera" or "I lost".
-	has := func(words ...string) bool {
-		return slices.ContainsFunc(m.tokens[c.first:c.end], func(t token) bool {
-			return slices.ContainsFunc(strings.Fields(t.key), func(word string) bool { return slices.Contains(words, word) })
-		})
+// withUnrecognised adds what the message says in other words than the listed ones.
+func (m *message) withUnrecognised(made []verdict.Complaint) []verdict.Complaint {
+	for c := range m.clauses() {
+		if len(made) == 0 && m.tellsOfAFreeze(c) {
+			made = append(made, verdict.OfFreeze)
+		}
 	}
-	ceased := (m.hasKind(c, halts) && !has(vagueHalts...) || has("lost")) && !m.ceasesInPart(c)
-	// Somebody who dropped from a room or lost it may have been thrown out.
-	watched := (m.hasKind(c, media) || m.hasRoom(c) && !has("dropped", "lost")) && !has(notWatched...)
-	denied := m.negated(c) || m.hasKind(c, fails) || has(denials...)
-	return (ceased && watched || m.hasKind(c, freezes)) && !denied
-}
-
-// ceasesInPart reports whether a clause names the picture only to say which other thing stopped or was lost:
-// "the video quality dropped", "the picture lost focus", "I lost the link to the stream", "my phone died during the video".
-func (m *message) ceasesInPart(c extent) bool {
-	ceases := func(t token) bool { return t.is(halts) || strings.Contains(t.key, "lost") }
-	verb := c.first + slices.IndexFunc(m.tokens[c.first:c.end], ceases)
-	shown := c.first + slices.IndexFunc(m.tokens[c.first:c.end], func(t token) bool { return t.is(media) })
-	switch {
-	case shown < c.first:
-		return false
-	case shown > verb:
-		return m.hasKind(extent{verb, shown}, during) || m.firstWord(extent{verb, shown}, m.leadsAway) != ""
+	for c := range m.clauses() {
+		if len(made) == 0 && m.saysSomething(c) || len(made) > 0 && m.mayComplainToo(c) {
+			return adding(made, verdict.OfOther)
+		}
 	}
-	losesSomething := m.tokens[verb].key == "lost" && !m.token(verb-1).is(copula) && m.token(verb-1).key != "got"
-	return losesSomething || slices.Contains(aspects, m.token(shown+1).key)
+	return made
 }
-
-func (m *message) leadsAway(i int) bool { return m.tokens[i].key == "to" || m.tokens[i].key == "for" }
 
 // saysSomething reports whether a clause has more than a person, a room, a time and courtesies.
 func (m *message) saysSomething(c extent) bool {
-	return !every(c, func(i int) bool { return m.frames(i) || m.tokens[i].signature || m.tokens[i].is(plea) })
+	return !every(c, func(i int) bool {
+		t := &m.tokens[i]
+		hasProblem := m.next(i+1).is(trouble) && !t.used && !t.is(grammar, determiner, article) // "login problem"
+		return t.signature || (m.frames(i) || t.is(plea)) && !hasProblem
+	})
 }
 
 // mayComplainToo reports whether a clause with no listed phrase tells of a trouble, or goes on from one to tell of more.
@@ -156,7 +158,7 @@ func (m *message) mayComplainToo(c extent) bool {
 	if opening.signature || !m.saysSomething(c) || m.hasKind(c, well, footer) {
 		return false
 	}
-	listed := func(e extent) bool { _, found := m.complaints(nil, e); return found || m.tellsOfAFreeze(e) }
+	listed := func(e extent) bool { return m.phrasesIn(e) != nil || m.tellsOfAFreeze(e) }
 	addsOn := opening.key == "and" || opening.key == "plus" || opening.key == "also" || opening.is(then)
 	tellsOfTrouble := m.troubleIn(c) >= 0 && m.hasKind(c, media, perceives)
 	return (tellsOfTrouble || m.describesMedia(c) || addsOn && listed(extent{m.sentenceOf(c).first, c.first})) && !listed(c)
@@ -180,20 +182,87 @@ func (m *message) carriedOn(i int) bool {
 	return slices.Contains([]string{"carried", "continued", "continues"}, m.token(i).key)
 }
 
-// complaints adds those of some tokens to the ones that have been made. Listed says that the tokens have a phrase, even if it is denied.
-func (m *message) complaints(made []verdict.Complaint, e extent) (_ []verdict.Complaint, listed bool) {
-	var clause []string
-	for i := e.first; i < e.end; i++ {
-		if t := &m.tokens[i]; !t.signature && !m.mayBeName(i) {
-			clause = slices.AppendSeq(clause, strings.FieldsSeq(t.key))
-		}
-		if i+1 == e.end || m.tokens[i+1].pause >= comma {
-			var found bool
-			made, found = complaintsIn(made, clause)
-			clause, listed = clause[:0], listed || found
+// recognised adds the complaints whose phrases the message has to those that have been made.
+func (m *message) recognised(made []verdict.Complaint) []verdict.Complaint {
+	var namesMicrophone bool
+	for _, p := range m.phrasesIn(m.all()) {
+		namesMicrophone = namesMicrophone || p.meaning == ownMicrophone
+		if p.meaning != noComplaint && p.meaning != ownMicrophone {
+			each, _ := verdict.ComplaintList(m.meaningInPlace(p)).Each()
+			made = adding(made, each...)
 		}
 	}
-	return made, listed
+	switch {
+	case !namesMicrophone || slices.Contains(made, verdict.OfNotHeard):
+		return made
+	case len(made) == 0:
+		return append(made, verdict.OfNotHeard)
+	}
+	return adding(made, verdict.OfOther)
+}
+
+// meaningInPlace returns what a phrase complains of, given whom or what the words around it say that of.
+func (m *message) meaningInPlace(p listedPhrase) verdict.Complaint {
+	subject := m.subjectOf(p.first)
+	// Whoever is stuck themselves is waiting for something.
+	watched, waits := m.isWatched(subject), subject.is(writer) && m.tokens[p.end-1].key == "stuck"
+	switch {
+	case p.meaning == halt && watched && !waits && !m.leadsElsewhere(p.end):
+		return verdict.OfFreeze
+	case p.meaning == halt:
+		return verdict.OfOther
+	case p.meaning == verdict.OfFreeze && !watched:
+		return verdict.OfFreeze + "," + verdict.OfOther
+	case p.meaning == verdict.OfNoSound && m.isOfWritersVoice(p.extent):
+		return verdict.OfNotHeard
+	}
+	return p.meaning
+}
+
+// isOfWritersVoice reports whether the sound that a phrase misses is the writer's: "no sound from me", "they didn't hear my question".
+func (m *message) isOfWritersVoice(phrase extent) bool {
+	c := m.clauseOf(phrase)
+	words := " " + keyOf(m.quote(c)) + " "
+	fromWriter := slices.ContainsFunc([]string{" from me ", " von mir ", " de ma part ", " de mi parte "}, func(s string) bool { return strings.Contains(words, s) })
+	listeners := m.hasKind(extent{c.first, phrase.first}, third, crowd, others, presenter, relation) && !m.hasKind(extent{c.first, phrase.end}, writer, suffers)
+	speaker := m.tokens[phrase.end-1].is(perceives) && m.firstWord(extent{phrase.end, min(phrase.end+4, c.end)}, func(i int) bool {
+		return m.tokens[i].is(writer, suffers) && !m.prev(i).is(during) && !strings.HasPrefix(m.tokens[i].key, "on ")
+	}) != ""
+	return fromWriter || listeners && speaker
+}
+
+// listedPhrase is one of complaints.txt, and the tokens that have it. One that is denied means noComplaint.
+type listedPhrase struct {
+	meaning verdict.Complaint
+	extent
+}
+
+// word is one of a token's.
+type word struct {
+	text  string
+	token int
+}
+
+// phrasesIn returns the listed phrases of some tokens.
+func (m *message) phrasesIn(e extent) (found []listedPhrase) {
+	var clause []word
+	for i := e.first; i < e.end; i++ {
+		switch t := &m.tokens[i]; {
+		case t.signature:
+		case t.name && !strings.Contains(m.complainant, t.key):
+			clause = append(clause, word{othersName, i})
+		case t.name || m.mayBeName(i):
+			clause = append(clause, word{ownName, i})
+		default:
+			for text := range strings.FieldsSeq(t.key) {
+				clause = append(clause, word{text, i})
+			}
+		}
+		if i+1 == e.end || m.tokens[i+1].pause >= comma {
+			found, clause = phrasesAmong(found, clause), clause[:0]
+		}
+	}
+	return found
 }
 
 // mayBeName reports whether a word has a capital that its place does not explain, or is beside one: "room Echo", "Echo Lee".
@@ -207,27 +276,28 @@ func (m *message) mayBeName(i int) bool {
 	return t.pause == space || surnameFollows
 }
 
-// complaintsIn is complaints for the words of a clause.
-func complaintsIn(made []verdict.Complaint, words []string) (_ []verdict.Complaint, listed bool) {
+// phrasesAmong adds those of a clause's words.
+func phrasesAmong(found []listedPhrase, words []word) []listedPhrase {
 	var denied, apologises bool
 	for words = plainly(words); len(words) > 0; {
-		meaning, length := complaintPhrases().longest(words)
-		listed = listed || meaning != ""
-		ofAnother := words[0] == "his" || words[0] == "her"
-		switch complaint := verdict.Complaint(meaning); {
-		case complaint == "":
-			denied = slices.Contains(denials, words[0]) || denied && slices.Contains(carriers, words[0])
-			apologises = apologises || words[0] == apologising
-		case complaint == noComplaint, complaint == verdict.OfDelay && apologises:
-		case denied && !slices.Contains(denials, words[0]): // "no freezing no sound" still tells of the second
-		case ofAnother && slices.Contains(made, verdict.OfNoSound): // "I could not hear Jon, his mic was off"
-		default:
-			each, _ := verdict.ComplaintList(meaning).Each()
-			made = append(made, slices.DeleteFunc(each, func(c verdict.Complaint) bool { return slices.Contains(made, c) })...)
+		phrase, length := complaintPhrases().longest(words)
+		meaning, first := verdict.Complaint(phrase), words[0].text
+		switch {
+		case meaning == "":
+			denied = slices.Contains(denials, first) || denied && slices.Contains(carriers, first)
+			apologises = apologises || first == apologising
+		case meaning == verdict.OfDelay && apologises,
+			denied && !slices.Contains(denials, first), // "no freezing no sound" still tells of the second
+			// "I could not hear Jon, his mic was off"
+			(first == "his" || first == "her") && slices.ContainsFunc(found, func(p listedPhrase) bool { return p.meaning == verdict.OfNoSound }):
+			meaning = noComplaint
+		}
+		if meaning != "" {
+			found = append(found, listedPhrase{meaning, extent{words[0].token, words[length-1].token + 1}})
 		}
 		words = words[length:]
 	}
-	return made, listed
+	return found
 }
 
 // missesWriter reports whether the token at i is the subject of words such as "couldn't hear me".

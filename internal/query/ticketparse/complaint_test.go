@@ -2,6 +2,7 @@ package ticketparse
 
 import (
 	"cmp"
+	"slices"
 	"testing"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
@@ -174,7 +175,7 @@ func TestComplaintsAsPeopleTypeThem(t *testing.T) {
 
 func TestEveryPhraseIsOfAKnownComplaint(t *testing.T) {
 	for phrase, meaning := range complaintPhrases() {
-		if _, known := verdict.ComplaintList(meaning).Each(); !known && verdict.Complaint(meaning) != noComplaint {
+		if _, known := verdict.ComplaintList(meaning).Each(); !known && !slices.Contains([]verdict.Complaint{noComplaint, halt, ownMicrophone}, verdict.Complaint(meaning)) {
 			t.Errorf("%q is of %q", phrase, meaning)
 		}
 	}

@@ -33,7 +33,9 @@ func (r *Split) marked(m *message, p *Person) *message {
 			rooms += " " + s.Room
 		}
 	}
-	return m.marking(keyOf(p.Name+" "+p.Participant+" "+r.Mention.quote(fitting)), keyOf(rooms))
+	known := m.marking(keyOf(p.Name+" "+p.Participant+" "+r.Mention.quote(fitting)), keyOf(rooms))
+	known.complainant = keyOf(p.Name + " " + p.Participant)
+	return known
 }
 
 func (m *message) marking(names, rooms string) *message {
@@ -41,7 +43,7 @@ func (m *message) marking(names, rooms string) *message {
 		return key != "" && (strings.Contains(" "+words+" ", " "+key+" ") || key == strings.ReplaceAll(words, " ", ""))
 	}
 	known := *m
-	known.tokens = slices.Clone(m.tokens)
+	known.tokens, known.complainant = slices.Clone(m.tokens), names
 	for i := range known.tokens {
 		t := &known.tokens[i]
 		mayBeName := t.meaning == nil || t.is(alsoName) || capital(t.text) && !t.is(grammar)

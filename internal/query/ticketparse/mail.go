@@ -20,12 +20,19 @@ type message struct {
 	cased bool
 	// titled says that Every Word Has A Capital.
 	titled bool
+	// hasSubject says that its first line is a Subject header's.
+	hasSubject bool
+	// exclaims says that it ends in an exclamation mark.
+	exclaims bool
 	// oneLine says that its body is one line, so that any of its sentences may have begun one.
 	oneLine bool
 	// namesTrouble says that it has a word that can only tell of a trouble.
 	namesTrouble bool
 	// tokens has the subject and the body.
 	tokens []token
+
+	// complainant has the words of their name and id, once the message is marked.
+	complainant string
 
 	moments []*moment
 	days    []*day
@@ -120,6 +127,7 @@ func splitThread(text string, ids []string) []*message {
 					m.sent = h[4]
 				case h[2] != "", h[3] != "":
 					bodies[len(bodies)-1] += h[4] + ".\n"
+					m.hasSubject = true
 				}
 			}
 			i, depth = i+len(block)-1, depths[i]
@@ -227,6 +235,7 @@ func (m *message) setText(text string, ids ...string) {
 		body, signature = text[:mark[0]], text[mark[1]:]
 	}
 	m.locations, m.oneLine = append(m.locations, flagsIn(text)...), !hasLines(body)
+	m.exclaims = strings.HasSuffix(strings.TrimSpace(text), "!")
 	words := tokenize(body, ids...)
 	for _, t := range tokenize(signature, ids...) {
 		t.signature = true

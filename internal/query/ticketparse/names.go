@@ -169,6 +169,7 @@ func (m *message) phrases() (found []phrase, v voice) {
 		p.tells = p.tells && (m.next(e.end).key != "had" || m.next(e.end+1).key != "to")
 		p.afterWriter = p.afterWriter || m.speaksOfWriter(e)
 		p.borrowed = joinsIn || byOthers(i, p.standing) || m.creditsSaying(i) || m.standsApart(e, p.standing) || speakers[m.tokens[i].text] && p.standing > introduced
+		p.borrowed = p.borrowed || (p.standing == signed || p.standing == trailing || p.standing == alone && v.firstPerson) && i >= end && m.mayBeReader(e)
 		p.addressed = p.standing == bystander && i < end && scene.addressed(scene.around(e))
 		inText := p.standing >= inProse && !signs && !m.tokens[i].signature
 		p.besideWriter = scene.struck && inText && (scene.clears(e) || m.clauseHas(e.end, suffers) && !scene.isQuoted(e))

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 )
 
@@ -65,7 +66,7 @@ func (r *Split) readings(p *Person, t *Times, unheard bool) *Readings {
 			rs.roomAside, rs.leftOpen = l.mayMoveRoom(), l.leftOpen(o)
 		}
 	}
-	rs.stays = l.inRooms(t.hours(l.stays, l.spansStated))
+	rs.stays, rs.followUp = l.inRooms(t.hours(l.stays, l.spansStated)), l.followUp()
 	for i, stay := range l.stays {
 		rs.presence = append(rs.presence, Reading{Room: cmp.Or(r.Room, p.Stays[i].Room), Span: Span{Span: stay}})
 	}
@@ -344,6 +345,9 @@ func (l *listing) absence() string {
 	if len(l.options) > 0 {
 		given = fmt.Sprintf("at the time given (%s, %s)", l.options[0].typed, l.zonesOf(&l.options[0])[0])
 	}
-	return fmt.Sprintf("%s was not in %s %s. They were last %s %s. Check the time and its zone.",
-		l.person.label(), where, given, there, Span{last.Span, l.written.Location()})
+	counsel := "Check the time and its zone."
+	if made := l.text.recognised(nil); slices.Contains(made, verdict.OfFailedJoin) || slices.Contains(made, verdict.OfBeingDropped) {
+		counsel = "That fits their complaint. The reports do not measure attempts to join that did not get as far as the room, so give no all-clear, and look in the platform's log for those."
+	}
+	return fmt.Sprintf("%s was not in %s %s. They were last %s %s. %s", l.person.label(), where, given, there, Span{last.Span, l.written.Location()}, counsel)
 }

@@ -32,7 +32,9 @@ type Times struct {
 	// written is in the agent's zone, and now is the time of asking.
 	written time.Time
 	now     int64
-	zones   map[Zone]*time.Location
+	// followedUp is when the thread's newest message was written, which is later if the time is in one that it quotes.
+	followedUp time.Time
+	zones      map[Zone]*time.Location
 	// unbounded lets a time lie after the writing.
 	unbounded bool
 }
@@ -47,8 +49,10 @@ type Span struct {
 func (w *When) At(written, now time.Time, load func(Zone) (*time.Location, error)) (*Times, error) {
 	t := &Times{When: w, written: written, now: now.UnixMilli(), zones: map[Zone]*time.Location{}}
 	all := slices.Concat(w.options, w.asides)
-	if w.sent != nil {
-		all = append(all, *w.sent)
+	for _, header := range [...]*option{w.sent, w.newestSent} {
+		if header != nil {
+			all = append(all, *header)
+		}
 	}
 	var named []Zone
 	for _, o := range all {
@@ -64,18 +68,19 @@ func (w *When) At(written, now time.Time, load func(Zone) (*time.Location, error
 		}
 		t.zones[z] = zone
 	}
-	if w.sent != nil {
-		t.written = t.sentAt().In(written.Location())
-	}
+	t.followedUp, t.written = t.sentAt(w.newestSent), t.sentAt(w.sent)
 	return t, nil
 }
 
-// sentAt returns the time of the mail's header: the latest that it can mean, up to the ticket's own.
-func (t *Times) sentAt() time.Time {
-	zone, latest := t.zonesOf(t.sent)[0], int64(0)
-	days := namedDays(t.sent.days, calendarDay(t.written.In(zone)))
+// sentAt returns the time of a mail's header: the latest that it can mean, up to the ticket's own. With no header it is the ticket's.
+func (t *Times) sentAt(sent *option) time.Time {
+	if sent == nil {
+		return t.written
+	}
+	zone, latest := t.zonesOf(sent)[0], int64(0)
+	days := namedDays(sent.days, calendarDay(t.written.In(zone)))
 	for _, d := range days {
-		for _, at := range instants(d, t.sent.minutes[0], zone) {
+		for _, at := range instants(d, sent.minutes[0], zone) {
 			if at < t.written.UnixMilli()+oneDay {
 				latest = max(latest, at)
 			}
@@ -84,7 +89,15 @@ func (t *Times) sentAt() time.Time {
 	if latest == 0 {
 		return t.written
 	}
-	return time.UnixMilli(min(latest, t.written.UnixMilli()))
+	return time.UnixMilli(min(latest, t.written.UnixMilli())).In(t.written.Location())
+}
+
+// endOfWriting returns the first second of which a text that was written at some time cannot tell. One on the full minute may have lost its seconds.
+func endOfWriting(written time.Time) int64 {
+	if at := written.UnixMilli(); at%minute == 0 {
+		return at + minute
+	}
+	return (written.Unix() + 1) * 1000
 }
 
 // afterWriting reports whether a time had not come when the ticket was written.
@@ -137,6 +150,9 @@ func (t *Times) Focus() []clock.Span {
 
 // Within returns a span outside which the ticket can mean nothing, going back no further than so many days if it names none.
 func (t *Times) Within(days int) (within clock.Span) {
+	if len(t.newer) > 0 {
+		defer func() { within.To = max(within.To, endOfWriting(t.followedUp)) }()
+	}
 	all := clock.Span{From: t.written.UnixMilli() - int64(days)*oneDay, To: t.written.UnixMilli() + fastClock}
 	options := t.options
 	if len(options) == 0 {
@@ -354,7 +370,7 @@ func (t *Times) hours(stays []clock.Span, read []Span) []Span {
 func (t *Times) cutIntoHours(stays []clock.Span, read []Span) (found []Span) {
 	for _, stay := range slices.Backward(stays) {
 		if t.afterWriting(stay.To) {
-			stay.To = min(stay.To, t.written.UnixMilli()+hour)
+			stay.To = t.written.UnixMilli() + fastClock
 		}
 		from := max(stay.From-stay.From%minute, stay.To-stay.To%minute-maxChoices*hour)
 		first := len(found)
@@ -393,10 +409,20 @@ func (t *Times) staysOnDay(stays []clock.Span) (found []clock.Span) {
 // merge joins the stays that a rejoin or a second device makes, and sorts them.
 func merge(stays []clock.Span) []clock.Span { return clock.Join(slices.Clone(stays), 5*minute) }
 
-func (s Span) String() string {
+func (s Span) String() string { return s.format("15:04", s.zoneHasNoName()) }
+
+// ToTheSecond is String with the seconds, unless the span is of whole minutes.
+func (s Span) ToTheSecond() string {
+	if s.From%minute == 0 && s.To%minute == 0 {
+		return s.String()
+	}
+	return s.format(time.TimeOnly, s.zoneHasNoName())
+}
+
+// zoneHasNoName reports whether it has only an offset for one, as many do.
+func (s Span) zoneHasNoName() bool {
 	zone, _ := time.UnixMilli(s.To).In(s.Zone).Zone()
-	// Many zones have only an offset for a name.
-	return s.format(strings.ContainsAny(zone, "+-"))
+	return strings.ContainsAny(zone, "+-")
 }
 
 // asTyped is String for a text that is asked as a ticket again. Its zone has letters only if they can be read as no other offset.
@@ -404,7 +430,7 @@ func (s Span) asTyped() string {
 	to := time.UnixMilli(s.To)
 	letters, offset := to.In(s.Zone).Zone()
 	read := abbreviations[strings.ToLower(letters)]
-	return s.format(len(read) == 0 || slices.ContainsFunc(read, func(z Zone) bool {
+	return s.format("15:04", len(read) == 0 || slices.ContainsFunc(read, func(z Zone) bool {
 		there, err := time.LoadLocation(z.Name)
 		if err != nil {
 			return true
@@ -414,11 +440,11 @@ func (s Span) asTyped() string {
 	}))
 }
 
-func (s Span) format(withOffset bool) string {
+func (s Span) format(layout string, withOffset bool) string {
 	to := time.UnixMilli(s.To).In(s.Zone)
 	zone, _ := to.Zone()
 	if withOffset {
 		zone = to.Format("UTC-07:00")
 	}
-	return fmt.Sprintf("%s to %s %s", time.UnixMilli(s.From).In(s.Zone).Format("Mon 2 Jan 15:04"), to.Format("15:04"), zone)
+	return fmt.Sprintf("%s to %s %s", time.UnixMilli(s.From).In(s.Zone).Format("Mon 2 Jan "+layout), to.Format(layout), zone)
 }

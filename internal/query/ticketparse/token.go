@@ -31,6 +31,8 @@ type token struct {
 	chunk string
 	piece bool
 	pause pause
+	// paragraph says that an empty line parts it from something before, if only from a mark or an emoji.
+	paragraph bool
 	// opener is the last mark before the token, dotted says that a full stop follows it, asks that a question mark does, labels that a colon does, and owns that 's did.
 	opener                     rune
 	dotted, asks, labels, owns bool
@@ -89,9 +91,14 @@ var (
 
 // tokenize cuts a text into words, and notes what stands between them. It keeps the ids whole.
 func tokenize(text string, ids ...string) (tokens []token) {
-	next := token{pause: newLine}
-	for text != "" {
+	next, lineBreaks := token{pause: newLine}, 0
+	for text = strings.TrimLeftFunc(text, unicode.IsSpace); text != ""; {
 		r, size := utf8.DecodeRuneInString(text)
+		if r == '\n' {
+			lineBreaks++
+		} else if !unicode.IsSpace(r) {
+			next.paragraph, lineBreaks = next.paragraph || lineBreaks > 1, 0
+		}
 		signed := r == '+' && len(text) > 1 && text[1] >= '0' && text[1] <= '9'
 		known := idAt(text, ids)
 		id := cmp.Or(known, opaqueIDAt(text))

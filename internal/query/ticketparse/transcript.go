@@ -173,12 +173,3 @@ func (m *message) phraseHas(i int, key string) bool {
 	first := m.phraseStart(i, func(*token) bool { return true })
 	return slices.ContainsFunc(m.tokens[max(first, i-longestLead):i], func(t token) bool { return t.key == key })
 }
-
-// joinsIn reports whether the message opens as "Me too" does. What follows is then somebody else's, however it is quoted.
-func (m *message) joinsIn() bool {
-	if len(m.tokens) == 0 {
-		return false
-	}
-	opening := m.sentenceOf(extent{0, 1})
-	return m.hasKind(opening, too) && opening.end <= longestSpeaker
-}

@@ -45,6 +45,7 @@ type Readings struct {
 	remote func() []Reading
 	// stays are the person's recent hours, in which a question looks for episodes to offer.
 	stays []Reading
+	followUp
 	// presence is all the time for which they were in each room.
 	presence []Reading
 
@@ -189,6 +190,9 @@ func (rs *Readings) Weigh(evidence Evidence) (Reading, error) {
 	s := &scales{evidence: evidence}
 	likely, err := s.weigh(slices.Concat(rs.stated, rs.implied))
 	if err != nil {
+		return Reading{}, err
+	}
+	if err := rs.supersede(s, likely); err != nil {
 		return Reading{}, err
 	}
 	found := slices.IndexFunc(likely, judged.faulty)

@@ -24,6 +24,8 @@ type When struct {
 	signs []sign
 	// sent is the time in the mail's header, which its days count from.
 	sent *option
+	// newestSent is that of the thread's newest message.
+	newestSent *option
 }
 
 // option is a moment with all that the rest of the message says of it.
@@ -80,6 +82,9 @@ func readWhen(thread []*message) (w When, source int) {
 	w.source, w.newer, w.older, w.sent = m, thread[:source], thread[source+1:], readSent(m.sent)
 	if m.sent == "" && !m.quoted {
 		w.sent = m.takeFiling()
+	}
+	if source > 0 {
+		w.newestSent = readSent(thread[0].sent)
 	}
 	if w.sent != nil && len(w.sent.zones) > 0 && w.sent.zones[0].Name != "UTC" {
 		m.hints = append(m.hints, w.sent.zones...)

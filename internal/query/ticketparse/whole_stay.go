@@ -2,6 +2,7 @@ package ticketparse
 
 import (
 	"slices"
+	"strings"
 
 	"example.com/freezeframe/internal/lane/clock"
 )
@@ -13,17 +14,17 @@ const noTimeOfDay = "The ticket gives no time of day"
 const sameOccasion = 3 * hour
 
 // wholeStay returns the reading of a complaint with no time of day, if the person has just one stay that it can be about.
-// Stays within an hour in one room are one, as a rejoin begins another.
+// Stays within an hour in one room are one, as a rejoin begins another. The text cannot be about what came after it was written,
+// so the reading ends there, and is the same whenever it is asked.
 func (l *listing) wholeStay(plain bool) []Reading {
 	m := l.text
-	made, _ := m.complaints(nil, m.all())
-	complains := len(made) > 0 || plain && l.split.Room != ""
+	complains := len(m.recognised(nil)) > 0 || m.losesMedia() || plain && l.split.Room != ""
 	// The stay's worst episode need not be the one "near the end".
 	meansAPart := m.find(position, stage) != nil
 	if l.untimed != noTimeOfDay || !complains || meansAPart || !l.dayIsSure() {
 		return nil
 	}
-	meant := clock.Always
+	meant, untilWritten := clock.Always, clock.Span{To: endOfWriting(l.written)}
 	if len(m.days) > 0 {
 		meant = clock.Span{}
 		for _, stay := range l.staysOnDay(merge(l.stays)) {
@@ -32,17 +33,28 @@ func (l *listing) wholeStay(plain bool) []Reading {
 	}
 	var cover clock.Span
 	for _, stay := range l.stays {
-		if stay.Overlaps(meant) {
+		if stay.Overlaps(meant.Intersect(untilWritten)) {
 			cover = cover.Cover(stay)
 		}
 	}
 	if cover.Empty() {
 		return nil
 	}
-	if readings := l.inRooms(l.cutIntoHours([]clock.Span{cover}, nil)); len(readings) == 1 && cover.Length() <= hour {
+	minutes := clock.Span{From: cover.From / minute * minute, To: (cover.To + minute - 1) / minute * minute}.Intersect(untilWritten)
+	if readings := l.inRooms([]Span{{minutes, l.written.Location()}}); len(readings) == 1 && minutes.Length() <= hour {
 		return readings
 	}
 	return nil
+}
+
+// losesMedia reports whether a clause tells of a trouble with picture or sound, in words that are no known complaint: "black screen".
+func (m *message) losesMedia() bool {
+	for c := range m.clauses() {
+		if at := m.troubleIn(c); at >= 0 && (m.hasKind(c, media) || strings.HasPrefix(m.tokens[at].key, "no ")) && !m.hasKind(c, well) {
+			return true
+		}
+	}
+	return false
 }
 
 // dayIsSure reports whether the text names no day or one plain day, and has no word that may point to another day, zone or room.
