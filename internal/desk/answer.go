@@ -30,6 +30,8 @@ type answer struct {
 	verdict  *verdict.Verdict
 	question *apierr.Error
 	asked    apiclient.Ticket
+	// untimed says that the ticket mentions no time, and so is about a whole stay.
+	untimed bool
 	// messages is that of the grievance which it answers.
 	messages int
 	// silent says that it is not worth a note.
@@ -45,10 +47,13 @@ func (d *Desk) ask(ctx context.Context, e *entry, ticket grievance) (answer, err
 	if len(e.Told) == 0 {
 		about = topicOf(ticket.Subject + "\n" + ticket.Body)
 	}
-	if about == business || ticket.Subject+ticket.Body == "" {
+	read, err := ticketparse.Parse(asMail(ticket.Ticket))
+	untimed := err == nil && read.Untimed()
+	// Whoever attended one event has a stay that fits any words, so without a time a verdict does not show that they are about it.
+	if about == business || about == unclear && untimed || ticket.Subject+ticket.Body == "" {
 		return answer{silent: true, final: true}, nil
 	}
-	a := answer{asked: apiclient.Ticket{Text: asMail(ticket.Ticket), Zone: ticket.Zone, At: ticket.written.UnixMilli(), Participant: ticket.Participant}}
+	a := answer{untimed: untimed, asked: apiclient.Ticket{Text: asMail(ticket.Ticket), Zone: ticket.Zone, At: ticket.written.UnixMilli(), Participant: ticket.Participant}}
 	if _, err := timezone.Load(ticket.Zone); err != nil {
 		a.asked.Zone = d.Zone
 	}

@@ -25,7 +25,11 @@ var references = regexp.MustCompile(referenceLabel + `(\w+)-([0-9a-f]{12})`)
 func (a answer) reference(ticket string) string {
 	finding := []any{ticket}
 	if v := a.verdict; v != nil {
-		finding = append(finding, v.Side, v.Cause, v.Culprit, v.Reading.Room, v.Reading.Participant, v.Reading.From, v.Reading.To)
+		finding = append(finding, v.Side, v.Cause, v.Culprit, v.Reading.Room, v.Reading.Participant, v.Reading.From)
+		// When a stay ended can become known later, and is no news.
+		if !a.untimed {
+			finding = append(finding, v.Reading.To)
+		}
 		if v.Side == verdict.Inconclusive {
 			finding = append(finding, v.Start != 0, fmt.Sprint(v.Suspects))
 		}

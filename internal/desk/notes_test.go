@@ -313,3 +313,12 @@ func TestTheDiskHoldsNothingPersonal(t *testing.T) {
 		}
 	})
 }
+
+func TestWordsThatGiveNoTimeAndTellOfNoCallGetNoNote(t *testing.T) {
+	forEachVendor(t, func(r *rig) {
+		r.start()
+		id := r.submit(desktest.Ticket{Customer: anna, Body: "My card is frozen. How do I enter a new one?"})
+		r.pass(time.Hour)
+		r.expect(id)
+	})
+}

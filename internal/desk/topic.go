@@ -4,6 +4,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"example.com/freezeframe/internal/query/ticketparse"
 )
 
 // topic is what a ticket's words say that it is about. The reports alone cannot tell: after a keynote's outage, everybody
@@ -11,7 +13,7 @@ import (
 type topic int
 
 const (
-	// unclear tickets get a note only if they lead to a verdict, which needs a time at which the person was in a room.
+	// unclear tickets get a note only if they give a time, and lead to a verdict.
 	unclear topic = iota
 	// trouble with picture or sound always gets a note.
 	trouble
@@ -29,14 +31,8 @@ func whole(patterns ...string) *regexp.Regexp {
 	return regexp.MustCompile(`(?:^|\PL)(?:` + strings.Join(patterns, "|") + `)(?:\PL|$)`)
 }
 
-// Each list has a line for English, German, French and Spanish, which the cluster reads too.
+// The complaints themselves are those that the cluster knows. These lists say what one is said of, and have a line each for English, German, French and Spanish.
 var (
-	// symptoms are said of little but a call.
-	symptoms = words(
-		`fro+z*, fre+z*, lag, lags, lagg*, stutter*, glitch*, buffer*, choppy, pixel+at*, robotic, garbled, jerky, judder*, jitter*, crackl*, blurry, unwatchable, inaudible, drop ?outs?, disconnect*, kicked, stall(?:s|ed|ing)?, hung, seized up, stood still, cut(?:s|ting)? out, br(?:oke|eaking) up, out of sync, (?:couldn.?t|could not|can.?t|cannot) hear`,
-		`eingefroren, einfrier*, fror, friert, *ruckel*, standbild*, aussetzer*, abgehackt, stock(?:t|te|ten), verpixelt`,
-		`fig[ée]*, gel[ée]e?s?, saccad*, coupures?, hach[ée]*, déconnect*`,
-		`congel*, entrecort*, trab[óa]*, desconect*`)
 	// media are what a fault befalls, and faults are said of anything.
 	media = words(
 		`videos?, audio, sound, picture, image, screen, stream*, camera, voice, mic, microphone, connection, call, slides?`,
@@ -83,17 +79,17 @@ var (
 
 // The words that may stand between a fault and the thing that it is said of.
 var (
-	beforeObject = words(`in, on, with, to, of, my, our, the, a, an, your, this`, `mit, bei, mein*, der, die, das, dem`, `de, avec, mon, ma, mes, le, la`, `con, en, mi, el`)
+	beforeObject = words(`in, on, with, to, of, my, our, the, a, an, your, this, new, old, credit, debit`, `mit, bei, mein*, der, die, das, dem`, `de, avec, mon, ma, mes, le, la`, `con, en, mi, el`)
 	afterSubject = words(`page, form, screen, portal, is, are, was, were, has, have, been, got, gets, keeps, kept, seems, still, just`, `ist, wurde`, `est, a, été`, `está, fue, se`)
 )
 
 var (
-	symptom, medium, fault, stop, meeting, affair = whole(symptoms), whole(media), whole(faults), whole(stops), whole(meetings), whole(affairs)
+	symptom, medium, fault, stop, meeting, affair = whole(ticketparse.Symptom), whole(media), whole(faults), whole(stops), whole(meetings), whole(affairs)
 
 	sense, mereAttendance = whole(senses), regexp.MustCompile(`^\PL*(?:(?:` + attendance + "|" + meetings + `)(?:\PL+|$))*$`)
 
 	otherThings = "(?:" + affairs + "|" + holdings + ")"
-	mishaps     = "(?:" + symptoms + "|" + faults + ")"
+	mishaps     = "(?:" + ticketparse.Symptom + "|" + faults + ")"
 	// ofOtherThings is a mishap that is said of business, as in "freeze my subscription" or "the payment page is stuck",
 	// or a medium that only describes some, as in "the video plan".
 	ofOtherThings = whole(
@@ -116,6 +112,7 @@ var (
 func topicOf(text string) topic {
 	mayBeTrouble := false
 	for _, clause := range clausesOf(text) {
+		clause = ticketparse.WithSymptoms(clause)
 		rest := ofOtherThings.ReplaceAllString(clause, " ")
 		unbought := ofOtherThings.ReplaceAllString(purchase.ReplaceAllString(clause, "$1"), " ")
 		ofACall := medium.MatchString(rest) || meeting.MatchString(unbought)

@@ -85,3 +85,51 @@ func TestAPlainTicketKeepsItsAllClear(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryAllClearSaysWhatWasLookedAt(t *testing.T) {
+	v := orPanic(talk{}.rooms(t).Service().Verdict(t.Context(), "1", "u-Anna", asked, query.Options{}))
+	if !strings.Contains(v.Reply, "We looked at Mon 4 Jan 20:12:20 to 20:12:40 UTC. That check finds only lost picture or sound") {
+		t.Errorf("the reply is %q", v.Reply)
+	}
+}
+
+func TestAnAnswerWithOnlyTheTimeKeepsTheComplaintThatItQuotes(t *testing.T) {
+	ask := complainOf(t)
+	for words, want := range map[string]verdict.Complaint{
+		"I had no sound at all.": verdict.OfNoSound, "The picture was blurry.": verdict.OfBlur, "I was kicked out.": verdict.OfBeingDropped, "The whiteboard stayed empty.": verdict.OfOther,
+	} {
+		v := ask("\nAnna\n\nOn Mon, 4 Jan 2027 at 20:13, Support <s@example.com> wrote:\n> When did it happen?\n>\n> On Mon, 4 Jan 2027 at 20:13, Anna <a@example.com> wrote:\n>> " + words)
+		if v == nil || v.Reading.Complaint != want || v.Unmeasured == "" {
+			t.Errorf("%q gets %+v", words, v)
+		}
+	}
+}
+
+// She loses only the picture.
+func TestAnEpisodeAnswersNoComplaintThatItCannotBe(t *testing.T) {
+	ask := complainOf(t, outage, edited("Anna", 0, 100, func(r *report.Report) { r.Connection = report.Connected }))
+	for words, want := range map[string]string{
+		"I could not join": "attempts to join", "I was kicked out": "why a stay ended", "It was 30 seconds behind": "held picture and sound back", "It was blurry": "how sharp",
+		"I had no sound at all": "the volume",
+	} {
+		v := ask(words)
+		if first, rest, _ := strings.Cut(v.Sentence, "Apart from that:"); !strings.Contains(first, want) || !strings.Contains(rest, "the host's video") {
+			t.Errorf("%q gets %q", words, v.Sentence)
+		}
+	}
+	if v := ask("The captions did not work"); !strings.Contains(v.Sentence, "not recognised") {
+		t.Errorf("an unknown complaint gets %q", v.Sentence)
+	}
+}
+
+func TestSomebodyWhoNeverConnectedIsNotToldOfAnInterruptedStream(t *testing.T) {
+	v := complainOf(t, edited("Anna", 0, 100, func(r *report.Report) {
+		r.Connection, r.RTT, r.Responses, r.UnheardMs = report.Failed, 0, report.N(0), report.N(1000*(r.Seq+1))
+		for i, t := range r.Received {
+			r.Received[i] = report.Received{Track: t.Track, From: t.From, Kind: t.Kind, Packets: report.N(0)}
+		}
+	}))("I could not join")
+	if v.Culprit != "u-Anna" || !strings.Contains(v.Sentence, "never came up") || !strings.HasPrefix(v.Reply, "Your app could not connect") || strings.Contains(v.Reply, "interrupt") {
+		t.Errorf("got %q and %q", v.Sentence, v.Reply)
+	}
+}

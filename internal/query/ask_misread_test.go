@@ -2,9 +2,11 @@ package query_test
 
 import (
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/query"
@@ -120,6 +122,8 @@ func expectReadingOrQuestion(t *testing.T, dir string) {
 			expectQuestion(t, ticket.Text, err, true)
 		} else if r := v.Reading; ticket.misreads(r.Room, r.Participant, clock.Span{From: r.From, To: r.To}) {
 			t.Errorf("%q was read as %s", ticket.Text, r.Text)
+		} else if want := ticket.Expected.Complaint; want != nil && !slices.Contains(append(want, verdict.OfOther), r.Complaint) {
+			t.Errorf("%q was read as a complaint of %s", ticket.Text, r.Complaint)
 		}
 	}
 }

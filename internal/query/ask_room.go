@@ -20,8 +20,8 @@ type inquiry struct {
 	tie func(*ticketparse.Ticket) (*ticketparse.Times, error)
 	// written is when the ticket was written, in Unix ms. It is 0 for now, and asking later is then another question.
 	written int64
-	// awaited says that some room's reports from before that time can still come.
-	awaited atomic.Bool
+	// awaited says that some room's reports from before that time can still come, and meantAwaited that those of a time that it means can.
+	awaited, meantAwaited atomic.Bool
 	// chosen is the participant that the agent gave, if any.
 	chosen string
 	// roomGiven says that the room does not come from the text.

@@ -17,8 +17,11 @@ type inquiredRoom struct {
 
 func (r inquiredRoom) Ask(ctx context.Context, question *scan.Question) (*scan.Answer, error) {
 	answer, err := r.Room.Ask(ctx, question)
-	if err == nil && r.inquiry.written != 0 && answer.Watermark < r.inquiry.written+readsAfter {
-		r.inquiry.awaited.Store(true)
+	if q := r.inquiry; err == nil && q.written != 0 && answer.Watermark < q.written+readsAfter {
+		q.awaited.Store(true)
+		if answer.Watermark < q.times.LatestMeant()+readsAfter {
+			q.meantAwaited.Store(true)
+		}
 	}
 	return answer, err
 }
@@ -27,6 +30,10 @@ func (r inquiredRoom) Ask(ctx context.Context, question *scan.Question) (*scan.A
 func (q *inquiry) withStatus(err error) error {
 	question, refused := errors.AsType[*apierr.Error](err)
 	if !refused || !q.awaited.Load() || !slices.Contains(ticketFaults, question.Code) {
+		return err
+	}
+	// Reports of the last minutes may show that a ticket's time was misread, but not whose it is, nor what happened on an earlier day.
+	if (question.Code == apierr.Ambiguous || q.times.OfEarlierDay()) && !q.meantAwaited.Load() {
 		return err
 	}
 	marked := *question

@@ -50,3 +50,11 @@ type peopleIn struct {
 	query.Rooms
 	query.People
 }
+
+func TestNoReportOfTheLastMinutesSettlesAQuestionOnAnEarlierDay(t *testing.T) {
+	rooms, written := roomsOf(t, "testdata/tickets/four-days"), mustTime(t, "2027-01-07T20:30").UnixMilli()
+	service := query.New(peopleIn{heldRooms{Rooms: rooms, watermark: written - 10_000}, rooms}, rooms.End)
+	if _, err := service.Ask(t.Context(), "Anika Vestergaard, room 5521, yesterday 03:05", "", query.Options{At: written}); err == nil || apierr.From(err).Provisional {
+		t.Errorf("got %#v", err)
+	}
+}

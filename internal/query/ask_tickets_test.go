@@ -12,6 +12,7 @@ import (
 	"golang.org/x/text/language"
 	"golang.org/x/text/unicode/norm"
 
+	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/query"
@@ -33,6 +34,8 @@ type labelledTicket struct {
 		MayAsk      bool     `json:"may_ask"`
 		Agreeing    bool     `json:"agreeing"`
 		GoesOn      bool     `json:"goes_on"`
+		// Complaint has those that may come first, beside "other".
+		Complaint []verdict.Complaint `json:"complaint"`
 	} `json:"expected"`
 }
 

@@ -3,9 +3,11 @@ package query_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/query"
+	"example.com/freezeframe/internal/storage/recording"
 	"example.com/freezeframe/report"
 )
 
@@ -50,5 +52,23 @@ func TestATicketOnEverybodyIsToldOfTheRoomsWorstSharedEpisode(t *testing.T) {
 			t.Errorf("%q: got %v", text, err)
 		}
 		t.Log(err)
+	}
+}
+
+// Her own picture stops at 25 s, she writes at 40 s, and the host's uplink fails at 60 s.
+func TestAComplaintWithNoTimeEndsWhereItWasWritten(t *testing.T) {
+	rooms := talk{edit: func(who string, second int64, line *recording.Line) bool {
+		line.Report.Last = 0
+		if who != "Hal" && second >= 60 && second < 80 {
+			line.Report.Received[0].Packets, line.Report.Received[0].FramesReceived, line.Report.Received[0].FramesDecoded = report.N(0), report.N(0), report.N(0)
+		}
+		return outage(who, second, line)
+	}}.rooms(t)
+	for _, askedAfter := range []int64{45, 300, 2 * 3600} {
+		service := query.New(rooms, func() time.Time { return time.UnixMilli(at(askedAfter)) })
+		v, err := service.Ask(t.Context(), "Anna, room 1, my video froze", "UTC", query.Options{At: at(40)})
+		if err != nil || v.Culprit != "u-Anna" || v.Reading.To != at(41) {
+			t.Errorf("asked after %d s: got %+v and %v", askedAfter, v, err)
+		}
 	}
 }

@@ -45,18 +45,26 @@ func stayOf(s *report.Session) clock.Span {
 	return clock.Span{From: s.JoinedAt, To: cmp.Or(s.LeftAt, s.JoinedAt+report.UnmeasuredStay)}
 }
 
+// unmeasuredStays returns when the person was there on something that cannot report.
+func (o *observer) unmeasuredStays() times {
+	var stays []clock.Span
+	for i := range o.Registrations {
+		if s := &o.Registrations[i]; s.Unmeasured() {
+			stays = append(stays, stayOf(s))
+		}
+	}
+	return timesOf(stays...)
+}
+
 // unmeasured observes a stay on a player that cannot report.
 func (o *observer) unmeasured() error {
 	var span clock.Span
-	for i := range o.Registrations {
-		if s := &o.Registrations[i]; s.Unmeasured() {
-			stay := stayOf(s).Intersect(o.Span)
-			// They may have reported before they changed to such a player.
-			if last := o.self.latestBy(stay.To, anyReport); last != nil {
-				stay.From = max(stay.From, last.At.End)
-			}
-			span = span.Cover(stay)
+	for _, stay := range o.unmeasuredStays().within(times{o.Span}) {
+		// They may have reported before they changed to such a player.
+		if last := o.self.latestBy(stay.To, anyReport); last != nil {
+			stay.From = max(stay.From, last.At.End)
 		}
+		span = span.Cover(stay)
 	}
 	if span.Length() >= noticedMs {
 		o.note(verdict.NoReports, span, unmeasuredWords(o.self), verdict.Complaints...)
@@ -159,7 +167,7 @@ func (o *observer) rejoined() error {
 	slices.SortFunc(stays, func(a, b account.Account) int {
 		return cmp.Or(cmp.Compare(a.Session.JoinedAt, b.Session.JoinedAt), strings.Compare(a.Session.ID, b.Session.ID))
 	})
-	heardUntil := o.self.latestBy(clock.Always.To, anyReport)
+	heardUntil, unmeasured := o.self.latestBy(clock.Always.To, anyReport), o.unmeasuredStays()
 	var all clock.Span
 	var count int
 	var awayMs int64
@@ -167,8 +175,10 @@ func (o *observer) rejoined() error {
 	for i := range stays {
 		stay := &stays[i]
 		back := stay.Session.JoinedAt
-		if away := (clock.Span{From: min(left, back-1), To: back}); i > 0 && left <= back+handOverMs && away.Overlaps(o.Span) {
-			all, count, awayMs = all.Cover(away), count+1, awayMs+away.Length()
+		for _, away := range (times{{From: min(left, back-1), To: back}}).without(unmeasured) {
+			if i > 0 && left <= back+handOverMs && away.Overlaps(o.Span) {
+				all, count, awayMs = all.Cover(away), count+1, awayMs+away.Length()
+			}
 		}
 		// One that sent no last report may still be there, until another has gone on for longer than it can be silent.
 		last := &stay.Reports[len(stay.Reports)-1]

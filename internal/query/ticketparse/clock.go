@@ -30,6 +30,9 @@ type clockTime struct {
 	end          int
 }
 
+// resolutions are those of a picture, which look like times in the afternoon.
+var resolutions = map[string]bool{"144p": true, "240p": true, "540p": true, "720p": true}
+
 // clockAt reads a time of day that starts at token i.
 func (m *message) clockAt(i int) (c clockTime, ok bool) {
 	c, ok = m.spokenClock(i)
@@ -40,7 +43,7 @@ func (m *message) clockAt(i int) (c clockTime, ok bool) {
 	c = clockTime{half: -1, end: i + 1}
 	n, isCount := t.number(4)
 	switch parts := digital.FindStringSubmatch(t.text); {
-	case t.used:
+	case t.used, resolutions[t.chunk]:
 		return c, false
 	case t.is(noon):
 		return clockTime{hour: t.meaning[noon], half: -1, full: true, end: i + 1}, true

@@ -205,13 +205,13 @@ func (m *message) recognised(made []verdict.Complaint) []verdict.Complaint {
 func (m *message) meaningInPlace(p listedPhrase) verdict.Complaint {
 	subject := m.subjectOf(p.first)
 	// Whoever is stuck themselves is waiting for something.
-	watched, waits := m.isWatched(subject), subject.is(writer) && m.tokens[p.end-1].key == "stuck"
+	watched, waits := m.isWatched(subject), subject.is(writer) && !subject.is(suffers) && slices.Contains([]string{"stuck", "hung"}, m.tokens[p.end-1].key)
 	switch {
 	case p.meaning == halt && watched && !waits && !m.leadsElsewhere(p.end):
 		return verdict.OfFreeze
 	case p.meaning == halt:
 		return verdict.OfOther
-	case p.meaning == verdict.OfFreeze && !watched:
+	case p.meaning == verdict.OfFreeze && (!watched || m.placesElsewhere(p.end)):
 		return verdict.OfFreeze + "," + verdict.OfOther
 	case p.meaning == verdict.OfNoSound && m.isOfWritersVoice(p.extent):
 		return verdict.OfNotHeard

@@ -215,6 +215,9 @@ func (m *message) placesTime(i int, o *option) bool {
 	if t.sentence != first.sentence {
 		return t.is(later, stage) && m.hasKind(m.clauseAt(i), trouble)
 	}
+	if t.clause == first.clause && (t.key == "recording" || t.key == "replay" || t.key == "playback") {
+		return true
+	}
 	followsInClause := t.clause == first.clause && i > o.first
 	// A round time may be that of the meeting, and the word then says where in it the trouble was.
 	return followsInClause || o.round() && !m.hasKind(m.clauseAt(i), writer)
@@ -347,7 +350,9 @@ func (m *message) tiesDay(d *day, o *option) bool {
 	}
 	// A day that leads up to the time in its sentence sets the scene.
 	if m.tokens[d.first].sentence == m.tokens[o.first].sentence && d.first < o.first {
-		return !m.hasKind(own, again) && !m.hasKind(c, comes) && !m.prev(d.first-1).is(says)
+		// "I got a new router on Saturday, but it still froze at 20:35"
+		inSpiteOf := m.firstWord(own, func(i int) bool { return m.tokens[i].key == "still" }) != "" && m.troubleIn(c) < 0
+		return !m.hasKind(own, again) && !inSpiteOf && !m.hasKind(c, comes) && !m.prev(d.first-1).is(says)
 	}
 	return !m.hasKind(own, again) && (m.troubleIn(c) >= 0 || m.hasRoom(c) || m.bare(c) || m.hasKind(c, event, joined, attends, media) && !m.hasKind(c, well, comes))
 }

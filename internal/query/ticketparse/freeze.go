@@ -16,12 +16,12 @@ var (
 	// notWatched is the media whose loss may lie in a person's own devices, where the reports do not see it.
 	notWatched = []string{"mic", "microphone", "camera", "webcam", "preview", "sound", "audio", "voice", "connection"}
 	// players show the picture, so that it stops if they do.
-	players = []string{"app", "player", "browser", "tab", "window", "laptop", "computer", "pc", "phone", "tablet", "ipad", "iphone", "tv", "frame", "thing"}
+	players = []string{"app", "player", "browser", "tab", "window", "laptop", "computer", "pc", "phone", "tablet", "ipad", "iphone", "tv", "frame", "thing", "room"}
 	// particles and helpers stand around a verb, and leave what it is said of as it is.
 	particles = []string{"up", "out", "off", "still", "twice", "once", "solid", "so", "very", "quite", "all", "just", "too", "also"}
 	helpers   = []string{"got", "get", "gets", "getting", "keep", "has", "went", "became", "stayed", "remained", "seemed"}
 	// haltNouns are said of nothing: the word before "freeze" in "a brief freeze" is no subject.
-	haltNouns = []string{"freeze", "lag", "stall", "stutter", "interruption", "interruptions", "dropouts", "freezing", "buffering"}
+	haltNouns = []string{"freeze", "lag", "stall", "stutter", "interruption", "interruptions", "glitch", "dropout", "dropouts", "freezing", "buffering"}
 )
 
 // isAdverb reports whether a word says only how often or how much.
@@ -32,7 +32,7 @@ func isAdverb(t *token) bool {
 // subjectOf returns the noun or the pronoun that the word at token i is said of, or an empty token.
 func (m *message) subjectOf(i int) *token {
 	first := m.phraseStart(i, func(t *token) bool { return isAdverb(t) || t.is(copula, starts) || slices.Contains(helpers, t.key) })
-	isNoun := first == i && slices.Contains(haltNouns, m.tokens[i].key)
+	isNoun := first == i && (slices.Contains(haltNouns, m.tokens[i].key) || m.prev(i).is(says, reports, perceives))
 	subject := m.prev(first)
 	// A subject opens its clause, or follows "the" or "my".
 	heads := m.token(first-1).pause > space || m.token(first-2).used || m.prev(first-1).is(determiner) || m.prev(first-2).is(determiner)
@@ -46,7 +46,8 @@ func (m *message) subjectOf(i int) *token {
 func (m *message) isWatched(subject *token) bool {
 	named := subject.used || capital(subject.text) && subject.unknown() && subject.pause < stop || hasDigit(subject.text)
 	known := subject.is(media, event, shown, roomLabel, presenter, writer, suffers, third, crowd, others, relation, person, grammar, conjunction, trouble, count, dayPart)
-	return m.foreign || subject.text == "" || named || known || slices.Contains(players, subject.key)
+	noun := subject.key[strings.LastIndex(subject.key, " ")+1:]
+	return m.foreign || subject.text == "" || named || known || slices.Contains(players, noun)
 }
 
 // leadsElsewhere reports whether the verb that ends before token i goes on to an object, or to a place that is not the call:
@@ -56,21 +57,33 @@ func (m *message) leadsElsewhere(i int) bool {
 	for isAdverb(m.next(i)) {
 		i++
 	}
-	switch t := m.next(i); {
-	case m.foreign, t.used, t.is(suffers), t.is(conjunction):
-		return false
-	case t.key == "to", t.key == "of", t.key == "behind", t.key == "the" && m.next(i+1).is(media), waits && strings.HasSuffix(t.key, "ing") && !t.is(during):
-		return true
-	case t.key != "in" && t.key != "on" && (t.key != "at" || !m.next(i+1).is(determiner)):
-		return false
-	}
-	place := extent{i + 1, min(i+5, m.clauseAt(i).end)}
-	noun := place.first
-	for noun < place.end-1 && !m.tokens[noun].used && !m.next(noun+1).is(at, on, in, forWord) && !m.next(noun+1).used {
+	t := m.next(i)
+	first, _, _ := strings.Cut(t.key, " ")
+	hasObject := t.key == "the" && m.next(i+1).is(media) || waits && strings.HasSuffix(first, "ing") && !t.is(during)
+	byHowMuch := t.key == "by" && (hasDigit(m.next(i+1).text) || m.next(i+1).is(count, few))
+	complemented := t.key == "to" || t.key == "of" || t.key == "behind" || hasObject || byHowMuch
+	return complemented && !t.used && !m.foreign || m.placesElsewhere(i)
+}
+
+// placesElsewhere reports whether the words from token i give a place that is not the call: "on the login page".
+func (m *message) placesElsewhere(i int) bool {
+	t := m.next(i)
+	places := slices.Contains([]string{"in", "on", "im", "dans", "en"}, t.key) || t.key == "at" && m.next(i+1).is(determiner)
+	return places && !t.used && m.next(i+1).text != "" && m.namesOtherThing(i+1)
+}
+
+// namesOtherThing reports whether the few words from token i name something else than the call, a part of it, or a length of time.
+func (m *message) namesOtherThing(i int) bool {
+	noun, end := i, min(i+4, m.clauseAt(i).end)
+	for noun < end-1 && !m.tokens[noun].used && !m.next(noun+1).is(at, on, in, forWord) && !m.next(noun+1).used {
 		noun++
 	}
 	t := m.token(noun)
-	return !t.used && !t.is(event, shown, suffers, presenter, writer, third, position, dayPart) && !hasDigit(t.text) && !capital(t.text) && !slices.Contains(players, t.key)
+	ofCall := t.is(event, shown, roomLabel, suffers, presenter, writer, third, position, dayPart, daysAgo, weekday, unit, again) || slices.Contains(players, t.key)
+	ofCall = ofCall || m.next(noun+1).used && (t.is(determiner, article) || m.next(noun+1).is(roomLabel) && noun == i)
+	// German gives every noun a capital.
+	isName := capital(t.text) && !m.foreign && m.prev(i).key != "im"
+	return !t.used && !hasDigit(t.text) && !isName && (!ofCall || slices.Contains(notWatched, t.key))
 }
 
 // tellsOfAFreeze reports whether a clause says, in whatever words, that what somebody was watching stopped or was lost. That is what the reports measure.

@@ -13,7 +13,7 @@ import (
 
 var (
 	// htmlTag has only tags that no plain text has. <anna@example.org> and <Tom> are none.
-	htmlTag = regexp.MustCompile(`(?i)<br\b[^<>@]*>|</(?:p|div|span|td|li|a|b|blockquote)>`)
+	htmlTag = regexp.MustCompile(`(?i)<br\b[^<>@]*>|<img\s[^<>]*src=|</(?:p|div|span|td|li|a|b|blockquote|dd|h[1-6]|pre|section|article|body|strong|em|font)>`)
 	// entity needs its semicolon, as a link may have "&copy=1".
 	entity = regexp.MustCompile(`&#?\w+;`)
 	// escapedBreak shows that a text's line breaks are escapes. An id such as ACME\nina or ACME\n123 does not.
@@ -58,7 +58,9 @@ func withoutHTML(text string) string {
 				depth = min(depth+1, deepestQuotation)
 			}
 			plain.WriteString(lineStart(depth))
-		case atom.Br, atom.P, atom.Div, atom.Tr, atom.Li, atom.Hr, atom.H1, atom.H2, atom.H3:
+		case atom.Br, atom.P, atom.Div, atom.Tr, atom.Li, atom.Hr, atom.H1, atom.H2, atom.H3, atom.H4, atom.H5, atom.H6, atom.Dt, atom.Dd, atom.Dl, atom.Ul, atom.Ol,
+			atom.Pre, atom.Section, atom.Article, atom.Aside, atom.Header, atom.Footer, atom.Main, atom.Nav, atom.Address, atom.Center, atom.Figure, atom.Figcaption,
+			atom.Form, atom.Fieldset, atom.Legend, atom.Details, atom.Summary, atom.Table, atom.Caption:
 			plain.WriteString(lineStart(depth))
 		case atom.Td, atom.Th:
 			plain.WriteByte(' ')

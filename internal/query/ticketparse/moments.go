@@ -3,6 +3,7 @@ package ticketparse
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -29,6 +30,8 @@ type moment struct {
 	relative bool
 	atJoin   bool
 	instant  int64
+	// oneMinute says that it is a range within the clock's minute.
+	oneMinute bool
 	// shift is added to that, and the span reaches further than usual by before and after.
 	shift, before, after time.Duration
 	// length is how long the trouble went on from then, in whole minutes.
@@ -185,6 +188,7 @@ func (m *message) timeOfDayAt(i int) *moment {
 	loose := c.bare || c.dotted
 	if last, ok := m.rangeEnd(i, c); ok {
 		found.end, found.lasts, loose = last.end, c.until(last), loose && (last.bare || last.dotted)
+		found.oneMinute = found.lasts == 0
 		if ends := last.minutes(0); len(ends) == 1 {
 			start := (ends[0] - found.lasts + 24*60) % (24 * 60)
 			found.clock = &clockTime{hour: start / 60 % 12, minute: start % 60, half: start / 60 / 12 * 12}
@@ -237,7 +241,8 @@ func (m *message) rangeEnd(i int, c clockTime) (clockTime, bool) {
 	}
 	// "15:14-05:00" is a time and its offset from UTC.
 	offset := next == c.end && westOffset.MatchString(m.token(next).text) && last.end == next+1 && (c.until(last) > 4*60 || m.token(i).pause == glued)
-	return last, !offset && (!last.bare || c.bare || m.prev(i).is(from) && !m.next(last.end).is(unit)) && c.until(last) > 0
+	hasLength := c.until(last) > 0 || strings.Count(m.token(next).text, ":") == 2
+	return last, !offset && (!last.bare || c.bare || m.prev(i).is(from) && !m.next(last.end).is(unit)) && hasLength
 }
 
 // looksLikeTime reports whether the words around "8" or "20.14" make it a time, and not a price, a version or a count.
@@ -384,6 +389,8 @@ func (m *message) anchorShifts() {
 		}):
 			o.atJoin, o.shift = true, o.shift*time.Duration(o.shifted)
 			continue
+		case !o.ofStart && !object && len(anchors) > 0 && m.glosses(o, anchors[len(anchors)-1]):
+			anchors = nil
 		case !o.ofStart && !object:
 			anchors = anchors[max(0, len(anchors)-1):]
 		}
@@ -400,4 +407,12 @@ func (m *message) anchorShifts() {
 			a.role = roleAside
 		}
 	}
+}
+
+// glosses reports whether a shift only says when another time was, as in "it came back at 19:45, ten minutes later".
+// It then stands right after that time, with nothing of its own, and no trouble follows it.
+func (m *message) glosses(shift, other *moment) bool {
+	between, rest := extent{other.end, max(other.end, shift.first)}, extent{shift.end, m.sentenceOf(shift.extent).end}
+	adjoins := every(between, func(i int) bool { return m.frames(i) && !m.tokens[i].is(conjunction, again, trouble) })
+	return adjoins && m.tokens[other.first].sentence == m.tokens[shift.first].sentence && m.bare(m.clauseOf(shift.extent)) && !m.hasKind(rest, trouble, again)
 }

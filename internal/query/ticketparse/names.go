@@ -44,6 +44,8 @@ type phrase struct {
 	tells bool
 	// afterWriter says that the writer has told of their own trouble before it, or does so in what it says.
 	afterWriter bool
+	// heads says that it opens the text and the room follows, as in an agent's plain form.
+	heads bool
 	// denied marks "not Anna".
 	denied bool
 	// borrowed says that it is not among the complainant's own words: it is a speaker's label, another speaker's word, or a motto's author.
@@ -173,7 +175,7 @@ func (m *message) phrases() (found []phrase, v voice) {
 		p.addressed = p.standing == bystander && i < end && scene.addressed(scene.around(e))
 		inText := p.standing >= inProse && !signs && !m.tokens[i].signature
 		p.besideWriter = scene.struck && inText && (scene.clears(e) || m.clauseHas(e.end, suffers) && !scene.isQuoted(e))
-		p.denied = m.prev(i).key == "not"
+		p.denied, p.heads = m.prev(i).key == "not", i == 0 && m.token(e.end).used && m.token(e.end).is(roomLabel) && m.token(m.clauseAt(e.end).end).pause == comma && m.bare(m.clauseAt(e.end))
 		p.prose = capitals && small(m.tokens[i].text) && !p.address && !hasDigit(m.tokens[i].text)
 		// "I got a spinning circle" is not signed.
 		if p.standing == trailing && p.prose && m.tokens[i].pause == space {
@@ -264,7 +266,7 @@ func (m *message) standingOf(e extent, told, end int, v voice) standing {
 	closes := !owns && (follows.text == "" || follows.used || follows.is(footer, roomLabel) || follows.is(at, in, on) && m.token(e.end+1).used || isNumber(follows.text))
 	proper := !small(t.text) || hasDigit(t.text) || closes || !m.cased && e.end > e.first+1 && lead.is(intro)
 	// How the clause goes on tells "Priya says it froze" from "Priya says hers was fine" and "Priya lost it too".
-	excused := m.clauseHas(e.end, too) && follows.text != "" || m.clauseHas(e.end, aside) && !m.clauseHas(e.end, trouble) && follows.is(says, reports)
+	excused := m.clauseHas(e.end, too) && follows.text != "" || m.clauseHas(e.end, aside) && !m.clauseHas(e.end, trouble) && follows.is(says, reports) && !(follows.is(fails) && m.failsToJoin(e.end+1))
 	contacted := lead.is(contact) && !owns
 	full, complete := e.end > e.first+1, closes || follows.is(again)
 	// "My name is" always introduces. Words as short as "I'm" do so only before the trouble is told, and if the phrase ends with the name or says where from.
@@ -456,6 +458,12 @@ func castOf(thread []*message, source int) (c cast) {
 			p.first, p.signs, p.proper, p.besideWriter, p.acts = 0, false, false, false, p.acts && i < source
 			c.phrases = append(c.phrases, p)
 		}
+	}
+	// "Nobody Here", typed into the search, is a name that happens to be made of words.
+	if whole := m.all(); len(c.phrases) == 0 && whole.end > 1 && whole.end <= longestSpeaker && every(whole, func(i int) bool {
+		return properCase(m.tokens[i].text) && !m.tokens[i].used && !m.tokens[i].is(trouble)
+	}) {
+		c.phrases = senderPhrases(m.quote(whole), alone)
 	}
 	// With no other word, "will" or "Host" must be the name.
 	if len(c.phrases) == 0 {

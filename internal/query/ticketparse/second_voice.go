@@ -37,13 +37,13 @@ func (m *message) joinsIn() bool {
 	case m.agrees(firstSentence), lastSentence.first > told && m.tokens[lastSentence.first].paragraph && m.agrees(lastSentence):
 		return true
 	}
-	return opening.first < opening.end && (apart && m.agrees(opening) || m.isOddOpening(opening))
+	return opening.first < opening.end && (apart && (m.agrees(opening) || m.pointsDown(opening)) || m.isOddOpening(opening))
 }
 
 // agrees reports whether some words have one such as "too", in any language, and point to nothing of their own by a room or a time.
 func (m *message) agrees(e extent) bool {
 	words := m.tokens[e.first:e.end]
-	saysToo := func(t token) bool { return t.text == "+1" || inAnyLanguage(t.key, too) }
+	saysToo := func(t token) bool { return t.text == "+1" || inAnyLanguage(t.key, too) && t.key != "both" }
 	at := slices.IndexFunc(words, saysToo)
 	// On one line, the next voice may begin with nothing but its capital.
 	short := len(words) <= longestSpeaker || at < longestSpeaker && m.oneLine && properCase(m.token(e.first+at+1).text)
@@ -51,13 +51,20 @@ func (m *message) agrees(e extent) bool {
 	return at >= 0 && (short || !placed && !has(words, again, plea, intro) && m.token(e.end).pause == newLine)
 }
 
+// pointsDown reports whether the writer speaks of themselves and of what follows as two things: "I saw the freeze described below".
+func (m *message) pointsDown(e extent) bool {
+	refers := m.firstWord(e, func(i int) bool { return strings.HasSuffix(m.tokens[i].key, "below") || m.tokens[i].key == "described" })
+	return refers != "" && m.hasKind(e, writer, suffers)
+}
+
 // isOddOpening reports whether a few words are none of those that a mail opens with: a greeting, a heading, a name, or words to the reader.
 func (m *message) isOddOpening(e extent) bool {
 	words := m.tokens[e.first:e.end]
 	some := func(holds func(t token) bool) bool { return slices.ContainsFunc(words, holds) }
-	greets := has(words, greeting, dayPart) || m.token(e.end).opener == ','
-	heads := has(words, trouble, media, event, reference, label, roomLabel, fails) || some(func(t token) bool { return t.labels || headings[t.key] })
-	names := some(func(t token) bool { return strings.Contains(t.text, "@") || hasDigit(t.text) }) ||
+	greets := has(words, greeting, dayPart) || m.token(e.end).opener == ',' || words[0].opener == '('
+	// No heading has an "I".
+	heads := !has(words, writer) && has(words, reference, label) || has(words, trouble, media, event, roomLabel, fails) || some(func(t token) bool { return t.labels || headings[t.key] })
+	names := some(func(t token) bool { return strings.Contains(t.text, "@") || hasDigit(t.text) && t.chunk[0] != '+' }) ||
 		slices.ContainsFunc(words[1:], func(t token) bool { return t.unknown() && capital(t.text) }) || has(words, here) && words[0].unknown()
 	toReader := has(words, errand, signOff, retracts, filed) || some(func(t token) bool { return strings.Contains(" "+t.key, " you") })
 	return len(words) <= longestAgreement && !greets && !heads && !names && !toReader
@@ -75,10 +82,8 @@ func (m *message) mayBeReader(name extent) bool {
 	}
 	lead := m.phraseStart(name.first, func(t *token) bool { return t.is(title) })
 	setOff := m.tokens[lead].pause >= stop || strings.ContainsRune("-–—/~(", m.tokens[lead].opener)
-	endsComplaint := slices.ContainsFunc(m.tokens[sentence.first:lead], func(t token) bool { return t.used || t.is(trouble) })
+	endsComplaint := slices.ContainsFunc(m.tokens[sentence.first:lead], func(t token) bool { return t.used && hasDigit(t.text) || t.is(trouble) })
 	afterSignOff := m.token(lead - 1).is(signOff)
-	// "Ta, Will" has a sign-off that is not listed.
-	setOff = setOff || lead == sentence.first+1 && !afterSignOff
 	follows := m.token(name.end)
 	goesOn := name.end < sentence.end && small(follows.text) && !follows.is(from, of, footer, here) && !follows.used && follows.meaning != nil
 	exclaims := afterSignOff && !setOff && (follows.opener == '!' || name.end == len(m.tokens) && m.exclaims)

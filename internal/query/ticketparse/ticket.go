@@ -25,6 +25,8 @@ import (
 const (
 	// MaxBytes bounds a ticket's text.
 	MaxBytes = 32 << 10
+	// maxMarkupBytes bounds one in HTML, whose styles and pictures are no text.
+	maxMarkupBytes = 7 * MaxBytes
 	// maxRooms bounds the rooms that one ticket may make the service look up, and again their rivals.
 	maxRooms = 10
 	// maxMentions bounds the times, and the days, of one message, as each is compared with each.
@@ -64,10 +66,15 @@ type Split struct {
 
 // Parse reads a ticket. It fails only for one that is too long.
 func Parse(typed string) (*Ticket, error) {
-	if len(typed) > MaxBytes {
-		return nil, apierr.New(apierr.Invalid, "The ticket has %d bytes; the limit is %d. Leave out the older mails that it quotes.", len(typed), MaxBytes)
+	shown := typed
+	if len(typed) <= maxMarkupBytes {
+		shown = withoutHTML(strings.ToValidUTF8(typed, " "))
 	}
-	text := plainForms.Replace(width.Fold.String(withoutHTML(strings.ToValidUTF8(typed, " "))))
+	// The marks of a quotation can make the text of some HTML longer than that was.
+	if size := min(len(typed), len(shown)); size > MaxBytes {
+		return nil, apierr.New(apierr.Invalid, "The ticket has %d bytes; the limit is %d. Leave out the older mails that it quotes.", size, MaxBytes)
+	}
+	text := plainForms.Replace(width.Fold.String(shown))
 	// Japanese has no spaces around its numbers.
 	if strings.ContainsFunc(text, func(r rune) bool { return unicode.Is(unicode.Hiragana, r) }) {
 		text = inJapanese.ReplaceAllString(text, " $1 $2")
@@ -160,6 +167,9 @@ func (t *Ticket) Terse() bool {
 func (t *Ticket) GivesTime() bool {
 	return slices.ContainsFunc(t.When.options, func(o option) bool { return o.relative || len(o.minutes) > 0 })
 }
+
+// Untimed reports whether the ticket mentions no time at all, so that only a whole stay can answer it.
+func (t *Ticket) Untimed() bool { return t.When.untimed == noTimeOfDay }
 
 // CountsBack returns words such as "5 minutes ago" that need the time of day at which the ticket was written, or "".
 func (t *Ticket) CountsBack() string {

@@ -148,6 +148,27 @@ func (t *Times) Focus() []clock.Span {
 	return focus
 }
 
+// LatestMeant returns the end of the latest time that the ticket means for someone who was always there.
+func (t *Times) LatestMeant() (latest int64) {
+	for _, span := range t.Focus() {
+		latest = max(latest, span.To)
+	}
+	if len(t.newer) > 0 {
+		return max(latest, t.followedUp.UnixMilli())
+	}
+	return latest
+}
+
+// OfEarlierDay reports whether the ticket names its day, and that is before the day of writing.
+func (t *Times) OfEarlierDay() bool {
+	today, days := calendarDay(t.written), t.days
+	if len(t.options) > 0 {
+		days = t.options[0].days
+	}
+	named := namedDays(days, today)
+	return len(named) > 0 && !slices.ContainsFunc(named, func(d time.Time) bool { return !d.Before(today) })
+}
+
 // Within returns a span outside which the ticket can mean nothing, going back no further than so many days if it names none.
 func (t *Times) Within(days int) (within clock.Span) {
 	if len(t.newer) > 0 {
@@ -276,7 +297,7 @@ func (o *option) pastMidnight() (all []int) {
 func (o *moment) around(at int64) clock.Span {
 	at += o.shift.Milliseconds()
 	at -= at % minute
-	if o.lasts > 0 {
+	if o.lasts > 0 || o.oneMinute {
 		return clock.Span{From: at, To: at + int64(min(o.lasts+1, 60))*minute}
 	}
 	span := clock.Span{From: at - (margin + o.before).Milliseconds(), To: at + minute + (margin + o.after).Milliseconds()}

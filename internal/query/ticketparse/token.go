@@ -271,7 +271,7 @@ func annotate(words []token, l lexicon) (tokens []token) {
 		}
 		i += strings.Count(t.text, " ")
 		// A mail program breaks long lines anywhere.
-		if t.pause == newLine && t.opener == 0 && len(tokens) > 0 && tokens[len(tokens)-1].wraps(&t) {
+		if t.pause == newLine && t.opener == 0 && !t.paragraph && len(tokens) > 0 && tokens[len(tokens)-1].wraps(&t) {
 			t.pause = space
 		}
 		if t.pause >= stop {

@@ -159,7 +159,7 @@ func (r *Split) likely(people []Person) []Person {
 	case r.suffered && len(subjects.people) > 0:
 		// The writer had the trouble, so the subject must be the writer too.
 		if slices.ContainsFunc(subjects.found, func(p *phrase) bool { return p.afterWriter && p.standing == declared }) && !subjects.people[0].Fit.ID ||
-			!subjects.full() && subjects.found[0].standing == alone || signedAtAll && !subjects.people[0].Fit.ID && !subjects.agrees(writers.missed) {
+			!subjects.full() && subjects.found[0].standing == alone && !subjects.found[0].heads || signedAtAll && !subjects.people[0].Fit.ID && !subjects.agrees(writers.missed) {
 			return nil
 		}
 		return subjects.people

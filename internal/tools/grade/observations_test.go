@@ -5,6 +5,7 @@ import (
 	"flag"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -41,6 +42,38 @@ func TestComplaintsThatAreNoFreezeAreObserved(t *testing.T) {
 			allClear := strings.Contains(v.Reply, "no interruption")
 			if first != want.Observation || allClear != (first == "") {
 				t.Errorf("%s, ticket %d: got %v and the reply %q, want %q", path, i+1, v.Observations, v.Reply, want.Observation)
+			}
+		}
+	}
+}
+
+// A label's observation is one that must be among them, or null if there must be none. Untrue matches words that must not be said.
+func TestObservationsAndTheirWordsAreTrue(t *testing.T) {
+	t.Parallel()
+	labelled, _ := filepath.Glob("testdata/observed/*/expected.jsonl")
+	if len(labelled) == 0 {
+		t.Fatal("there are no cases")
+	}
+	for _, path := range labelled {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		verdicts := judgeCase(t, filepath.Dir(path))
+		for i, line := range slices.Collect(strings.Lines(string(text))) {
+			var want map[string]any
+			if err := json.Unmarshal([]byte(line), &want); err != nil {
+				t.Fatal(err)
+			}
+			v := verdicts[i]
+			kind, stated := want["observation"]
+			found := slices.ContainsFunc(v.Observations, func(o verdict.Observation) bool { return string(o.Kind) == kind })
+			if stated && !found && (kind != nil || len(v.Observations) > 0) {
+				t.Errorf("%s, ticket %d: got %v, want %v", path, i+1, v.Observations, kind)
+			}
+			said := v.Sentence + " " + v.Advice + " " + v.Reply
+			if untrue, given := want["untrue"].(string); given && regexp.MustCompile(untrue).MatchString(said) {
+				t.Errorf("%s, ticket %d: it says %q", path, i+1, said)
 			}
 		}
 	}
