@@ -14,7 +14,7 @@ import (
 
 // A host's outage nominates a whole keynote, and reading a million sessions takes a minute of CPU for each fault. So where a lane's nominations
 // are over its budget, those that look alike in the windows share a reading: a few are read, and the others are taken to have lost as those did.
-// journal/one-reader.md has what that costs and how exact it is.
+// That is for totals alone, and never for a list of people. journal/one-reader.md has what that costs and how exact it is.
 
 const (
 	// A nomination is read with the reports of baselineMs before it, which show what was usual, and of bookedMs after it.
@@ -45,6 +45,10 @@ type class struct {
 	marked, watched, throughout streamSet
 	// length and hurt are on a scale that grows coarser.
 	length, hurt int
+	// unserved says that it had yet to take in anything. Whether it could connect depends on the relay and the time, which it then has.
+	unserved bool
+	relay    string
+	began    int64
 }
 
 // anchor is the time by which a nomination is held against others.
@@ -60,10 +64,11 @@ func scaled(seconds int64) int { return int(math.Log(float64(1+seconds)) / math.
 
 // coarse is the class whatever the fault and the streams.
 func (c class) coarse() class {
+	coarse := class{length: c.length, hurt: c.hurt, unserved: c.unserved, relay: c.relay}
 	if c.throughout != c.watched {
-		return class{length: c.length, hurt: c.hurt, watched: 1}
+		coarse.watched = 1
 	}
-	return class{length: c.length, hurt: c.hurt}
+	return coarse
 }
 
 func (n *nominator) classOf(a *attendee, nom *nomination) class {
@@ -72,6 +77,9 @@ func (n *nominator) classOf(a *attendee, nom *nomination) class {
 		if f := &n.Faults[i]; !f.Private && f.Span.Overlaps(nom.anchor()) {
 			c.firstFault, c.lastFault = cmp.Or(c.firstFault, i+1), i+1
 		}
+	}
+	if nom.unserved {
+		c.unserved, c.relay, c.began = true, a.RelayAt(nom.From), nom.From/attemptsMs
 	}
 	near := nom.anchor().Widen(2*second, 0)
 	for _, v := range a.visits {
@@ -105,10 +113,20 @@ type nominee struct {
 	*nomination
 }
 
+// reportTracks is what a report costs to read beside its tracks.
+const reportTracks = 4
+
+// SlotsFor returns how many slots a Page may have, if a lane is to read about so many seconds of tracks for it.
+func (q *TollQuestion) SlotsFor(budget int64) int {
+	// Sessions are stored in pages of sixteen, and few take in more than a gallery's tracks.
+	const storedTogether, mostTracks = 16, 64
+	each := int64(reportTracks+min(len(q.Streams), mostTracks)) * q.Span.Widen(baselineMs, bookedMs).Length() / second
+	return storedTogether * int(max(1, budget/each/storedTogether))
+}
+
 // costOf is about how many seconds of tracks it takes to read a nomination.
 func (n *nominator) costOf(who nominee) int64 {
 	a := &n.attendees[who.slot]
-	const reportTracks = 4 // what a report costs beside its tracks
 	return int64(reportTracks+bits.OnesCount64(uint64(a.visits[0].streams|who.streams))) * n.ends(a, who.nomination).Length() / second
 }
 
@@ -123,7 +141,7 @@ func (n *nominator) chooseReadings() (readings []*ownAccount, shared bool) {
 		}
 	}
 	var classes [][]nominee
-	if n.Everybody || cost <= n.Budget {
+	if n.Everybody || n.Page != nil || cost <= n.Budget {
 		classes = slices.Collect(slices.Chunk(all, 1))
 	} else {
 		classes = n.classesOf(all)
