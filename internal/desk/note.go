@@ -119,11 +119,8 @@ func (n *noteWriter) verdict(a answer) {
 	if !a.final {
 		n.paragraph("", "Some reports are still awaited. Another note follows only if the final verdict differs.")
 	}
-	evidence := exactly(read.Room, read.Participant, read.From, read.To)
-	if complaints := cmp.Or(string(verdict.ListOf(read.Complaints)), string(read.Complaint)); complaints != "" {
-		evidence.Set("complaint", complaints)
-	}
-	n.link("p", "Open the evidence in Freezeframe", evidence)
+	complaints := cmp.Or(string(verdict.ListOf(read.Complaints)), string(read.Complaint))
+	n.link("p", "Open the evidence in Freezeframe", exactly(apierr.Choice{Room: read.Room, Participant: read.Participant, From: read.From, To: read.To, Complaint: complaints}))
 }
 
 // otherTimes returns the person's other episodes as exact questions.
@@ -161,16 +158,19 @@ func (n *noteWriter) choices(heading string, choices []apierr.Choice) {
 		} else if c.Clear {
 			text += " (no episode)"
 		}
-		n.link("li", text, exactly(c.Room, c.Participant, c.From, c.To))
+		n.link("li", text, exactly(c))
 	}
 	n.WriteString("</ul>\n")
 }
 
 // exactly returns the console's address of an exact question.
-func exactly(room, participant string, from, to int64) url.Values {
-	page := apiclient.SpanQuery(clock.Span{From: from, To: to})
-	page.Set("room", room)
-	page.Set("participant", participant)
+func exactly(c apierr.Choice) url.Values {
+	page := apiclient.SpanQuery(clock.Span{From: c.From, To: c.To})
+	page.Set("room", c.Room)
+	page.Set("participant", c.Participant)
+	if c.Complaint != "" {
+		page.Set("complaint", c.Complaint)
+	}
 	return page
 }
 

@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
@@ -29,16 +30,26 @@ func (d *Service) AskParsed(ctx context.Context, t *ticketparse.Ticket, tz strin
 	}
 	readings, err := d.settle(ctx, q)
 	if err != nil {
-		return nil, q.withStatus(err)
+		return nil, withComplaints(q.withStatus(err), cmp.Or(opt.Complaints, verdict.ListOf(t.Complaints())))
 	}
 	if opt.Complaints == "" {
 		opt.Complaints = verdict.ListOf(q.ticket.ComplaintsAs(readings))
 	}
 	v, err := d.weigh(ctx, q, readings, opt)
 	if err != nil {
-		return v, apierr.About(q.withStatus(err), subjectOf(readings))
+		return v, apierr.About(withComplaints(q.withStatus(err), opt.Complaints), subjectOf(readings))
 	}
 	return v, nil
+}
+
+// withComplaints gives a ticket's complaints to the choices of its question back, so that the one that is chosen answers them.
+func withComplaints(err error, complaints verdict.ComplaintList) error {
+	if question, refused := errors.AsType[*apierr.Error](err); refused {
+		for i := range question.Choices {
+			question.Choices[i].Complaint = string(complaints)
+		}
+	}
+	return err
 }
 
 // subjectOf returns whom a ticket was read to be about, in the likeliest of their rooms.

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/storage/recording"
 	"example.com/freezeframe/report"
@@ -131,5 +132,12 @@ func TestSomebodyWhoNeverConnectedIsNotToldOfAnInterruptedStream(t *testing.T) {
 	}))("I could not join")
 	if v.Culprit != "u-Anna" || !strings.Contains(v.Sentence, "never came up") || !strings.HasPrefix(v.Reply, "Your app could not connect") || strings.Contains(v.Reply, "interrupt") {
 		t.Errorf("got %q and %q", v.Sentence, v.Reply)
+	}
+}
+
+func TestTheChoicesOfAQuestionBackKeepTheComplaint(t *testing.T) {
+	_, err := talk{}.rooms(t).Service().Ask(t.Context(), "Anna, room 1, 03:13, I had no sound and an echo", "UTC", query.Options{})
+	if choices := apierr.From(err).Choices; len(choices) == 0 || choices[0].Complaint != "no-sound,echo" {
+		t.Errorf("got %+v", choices)
 	}
 }

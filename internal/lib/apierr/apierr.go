@@ -46,6 +46,8 @@ type Choice struct {
 	Participant string `json:"participant"`
 	From        int64  `json:"from"`
 	To          int64  `json:"to"`
+	// Complaint has the ticket's, with commas between several.
+	Complaint string `json:"complaint,omitzero"`
 	// Episode is the one that the person had then. Clear says that they had none, and that this is final.
 	Episode *Episode `json:"episode,omitzero"`
 	Clear   bool     `json:"clear,omitzero"`

@@ -147,7 +147,7 @@ func (m *message) phrases() (found []phrase, v voice) {
 	told, end := len(m.tokens), 0
 	capitals, greeted, scene, signs := false, "", m.scene(), false
 	scene.noteThirdParties(&v)
-	byOthers, joinsIn, speakers := m.spokenByOthers(), m.joinsIn(), m.unmarkedSpeakers()
+	byOthers, pasted, speakers := m.spokenByOthers(), m.pastedFrom(), m.unmarkedSpeakers()
 	for i := range m.tokens {
 		t := &m.tokens[i]
 		if !t.signature && (t.used || t.is(trouble)) {
@@ -170,7 +170,7 @@ func (m *message) phrases() (found []phrase, v voice) {
 		p.shows = p.shows || m.stills(e.end)
 		p.tells = p.tells && (m.next(e.end).key != "had" || m.next(e.end+1).key != "to")
 		p.afterWriter = p.afterWriter || m.speaksOfWriter(e)
-		p.borrowed = joinsIn || byOthers(i, p.standing) || m.creditsSaying(i) || m.standsApart(e, p.standing) || speakers[m.tokens[i].text] && p.standing > introduced
+		p.borrowed = i >= pasted || byOthers(i, p.standing) || m.creditsSaying(i) || m.standsApart(e, p.standing) || speakers[m.tokens[i].text] && p.standing > introduced
 		p.borrowed = p.borrowed || (p.standing == signed || p.standing == trailing || p.standing == alone && v.firstPerson) && i >= end && m.mayBeReader(e)
 		p.addressed = p.standing == bystander && i < end && scene.addressed(scene.around(e))
 		inText := p.standing >= inProse && !signs && !m.tokens[i].signature

@@ -11,11 +11,15 @@ import (
 // longestAgreement is the most tokens of a remark that is doubted for being none of the plain forms. A longer one tells a story of its own.
 const longestAgreement = 8
 
-// joinsIn reports whether the complaint may be pasted in, by somebody who only adds "Me too" above or below it.
-func (m *message) joinsIn() bool {
+// pastedFrom returns the token from which the text may be pasted in, by somebody who only adds "Me too" above or below it.
+// If nothing suggests that, it is the end.
+func (m *message) pastedFrom() int {
 	told := slices.IndexFunc(m.tokens, func(t token) bool { return t.used })
 	if told < 0 {
-		return len(m.tokens) > 0 && m.agrees(m.sentenceOf(extent{0, 1}))
+		told = len(m.tokens) - 1
+	}
+	if told < 0 {
+		return 0
 	}
 	// The opening is what stands between the greeting and the line of the room and the time.
 	var opening extent
@@ -33,11 +37,16 @@ func (m *message) joinsIn() bool {
 	apart := m.tokens[opening.end].paragraph
 	switch {
 	case opening.end == 0 && apart: // an emoji or an arrow
-		return true
+		return 0
 	case m.agrees(firstSentence), lastSentence.first > told && m.tokens[lastSentence.first].paragraph && m.agrees(lastSentence):
-		return true
+		return 0
+	case opening.first == opening.end:
+	case apart && (m.agrees(opening) || m.pointsDown(opening)):
+		return 0
+	case m.isOddOpening(opening):
+		return opening.end
 	}
-	return opening.first < opening.end && (apart && (m.agrees(opening) || m.pointsDown(opening)) || m.isOddOpening(opening))
+	return len(m.tokens)
 }
 
 // agrees reports whether some words have one such as "too", in any language, and point to nothing of their own by a room or a time.

@@ -1101,6 +1101,7 @@ components:
                             start: {type: integer, format: int64}
                             end: {type: integer, format: int64}
                             side: {type: string}
+                        complaint: {type: string, description: "The ticket's complaints, with commas between several."}
                         clear: {type: boolean, description: "The person had no episode then, and that is final."}
               candidates: {$ref: "#/components/schemas/Candidates"}
     Verdict:

@@ -50,6 +50,7 @@ export interface Choice extends Span {
   text: string;
   room: string;
   participant: string;
+  complaint?: string;
   /** The person had this episode then. It has no side if it was not judged. */
   episode?: { start: number; end: number; side?: Side };
   /** That time is final, and has no episode. */

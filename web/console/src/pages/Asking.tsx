@@ -121,10 +121,10 @@ function WhichTime({ route: { q, at, tz }, refusal }: Props) {
       <Awaited refusal={refusal} />
       <ul class="choices">
         {choices.map((choice, i) => {
-          const { text, room, participant, from, to } = choice;
+          const { text, room, participant, from, to, complaint } = choice;
           return (
             <li key={i}>
-              <a href={href({ page: "verdict", q, at, tz, room, participant, from, to })}>
+              <a href={href({ page: "verdict", q, at, tz, room, participant, from, to, complaint })}>
                 {plain(text)}
                 <Known choice={choice} awaited={refusal.detail.provisional} />
               </a>
