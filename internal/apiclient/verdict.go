@@ -3,6 +3,7 @@ package apiclient
 import (
 	"cmp"
 	"context"
+	"maps"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -42,9 +43,6 @@ func (o Options) Query(query url.Values) url.Values {
 	return query
 }
 
-// patience keeps a ticket that is held from being put to the next node too.
-func (o Options) patience() time.Duration { return o.Wait + TicketPatience }
-
 // Verdict asks about a participant's worst episode in a span.
 func (c *Client) Verdict(ctx context.Context, room, participant string, span clock.Span, opt Options) (*verdict.Verdict, error) {
 	opt.Participant = participant
@@ -82,16 +80,24 @@ func (c *Client) AskTicketJSON(ctx context.Context, t Ticket, opt Options) ([]by
 	if err != nil {
 		return nil, err
 	}
-	body, err = c.call(ctx, request{http.MethodPost, "/v1/verdict?" + opt.Query(url.Values{}).Encode(), c.config.AgentKey, body}, opt.patience())
+	answer, err := c.ticket(ctx, opt, func(opt Options) request {
+		return request{method: http.MethodPost, path: "/v1/verdict?" + opt.Query(url.Values{}).Encode(), key: c.config.AgentKey, body: body}
+	})
 	if err != nil {
 		return nil, err
 	}
-	return body, confirm(body, "side")
+	return answer, confirm(answer, "side")
 }
 
 func (c *Client) verdict(ctx context.Context, path string, query url.Values, opt Options) (*verdict.Verdict, error) {
+	answer, err := c.ticket(ctx, opt, func(opt Options) request {
+		return request{method: http.MethodGet, path: path + "?" + opt.Query(maps.Clone(query)).Encode(), key: c.config.AgentKey}
+	})
+	if err != nil {
+		return nil, err
+	}
 	var v verdict.Verdict
-	if err := c.get(ctx, path, opt.Query(query), opt.patience(), &v); err != nil {
+	if err := json.Unmarshal(answer, &v); err != nil {
 		return nil, err
 	} else if v.Side == "" {
 		return nil, lacks("side")
