@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
 	"example.com/freezeframe/internal/diagnosis/fault"
@@ -168,6 +169,9 @@ func (l *listing) in(ctx context.Context, room string) (none AffectedRoom, _ err
 	toll, err := v.victims(q, q.SlotsFor(min(laneBudget, pageBudget/int64(max(1, s.lanes)))))
 	if err != nil {
 		return none, err
+	}
+	if l.of.Side == verdict.Sender { // who may watch others, and is no witness of their own fault
+		toll.People = slices.DeleteFunc(toll.People, func(person uint64) bool { return person == xxhash.Sum64String(l.of.Culprit) })
 	}
 	status, err := settled()
 	return AffectedRoom{Room: room, People: toll.Losers(), Compared: timeline.Distinct(toll.People), status: status}, err

@@ -96,7 +96,6 @@ func (o *others) heedCohorts(q relayvote.Question, control relayvote.Control) re
 
 // searchCohorts returns the faults in a scope as the reports now stand, and as they stood when a relay's control was first final.
 func (o *others) searchCohorts(scope cohort.Scope, relay string) (now, then *cohort.Finding, err error) {
-	noteInput(o.ctx, func(read *inputs) { read.unstamped = true })
 	q := CohortsQuestion{Scope: scope, Shared: o.final() || o.incident || !o.revised}
 	if o.final() {
 		q.Settled, err = o.settledVotes(scope.Reads(), relay)

@@ -37,20 +37,14 @@ func (d *Service) begin(ctx context.Context, s *subject) (*opening, error) {
 
 func (s *subject) begin(ctx context.Context, stage []string) (o *opening, err error) {
 	o = &opening{span: s.span, people: append([]string{s.participant}, stage...)}
-	q := s.statusQuestion()
-	q.Accounts, q.Projected = &scan.AccountsQuestion{Participants: o.people, Ends: rules.Reads(s.span)}, true
-	o.Answer, err = s.room.Ask(ctx, q)
-	return o, err
-}
-
-// statusQuestion is a first round that reads no report.
-func (s *subject) statusQuestion() *scan.Question {
 	reads := s.reads()
-	return &scan.Question{
+	o.Answer, err = s.room.Ask(ctx, &scan.Question{
 		People:   []string{s.participant},
 		Coverage: &scan.CoverageQuestion{Ends: s.span, Reads: reads, Complainant: s.participant},
-		Late:     &reads, Stamp: s.stamp, Whole: s.participant,
-	}
+		Accounts: &scan.AccountsQuestion{Participants: o.people, Ends: rules.Reads(s.span)},
+		Late:     &reads, Projected: true, Whole: s.participant,
+	})
+	return o, err
 }
 
 // noteStage remembers senders whose reports a ticket on a large room had to ask for, with as many of the earlier ones as fit.

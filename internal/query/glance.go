@@ -8,11 +8,12 @@ import (
 )
 
 // Glance is what shows that some verdicts on a room may have changed, for a small part of what one of them costs.
-// It is no proof that they have not: it sees neither other rooms, nor a report that a time exchange has moved.
+// It is no proof that they have not, as it sees no other room.
 type Glance struct {
 	Watermark int64
-	// Reports has, for each span, how many there are that a verdict on it may read. It is nil if some lane cannot tell.
-	Reports []int
+	// Stamps has, for each span, a number that is another once a report that a verdict on it may read has been saved or has moved,
+	// or a session has been registered. It is nil if some lane cannot tell.
+	Stamps []uint64
 }
 
 // Glance looks at a room for the verdicts on some spans, of which there may be none.
@@ -45,6 +46,7 @@ func (d *Service) glance(ctx context.Context, room string, q *scan.Question, spa
 	if err != nil {
 		return nil, nil, err
 	}
+	q.Stamps = len(spans) > 0
 	for _, span := range spans {
 		q.Saved = append(q.Saved, span.Widen(readsBefore, readsAfter))
 	}
@@ -53,8 +55,10 @@ func (d *Service) glance(ctx context.Context, room string, q *scan.Question, spa
 		return nil, nil, err
 	}
 	glance := &Glance{Watermark: answer.Watermark}
-	if answer.Saved.Lanes >= answer.Lanes-answer.Resting {
-		glance.Reports = answer.Saved.Reports
+	if min(answer.Saved.Lanes, answer.Stamps.Lanes) >= answer.Lanes-answer.Resting {
+		for i, reports := range answer.Saved.Reports {
+			glance.Stamps = append(glance.Stamps, answer.Stamps.Sums[i]+uint64(reports))
+		}
 	}
 	return glance, answer, nil
 }

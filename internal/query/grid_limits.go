@@ -34,7 +34,7 @@ type bounded struct {
 
 func (d *Service) openBounded(ctx context.Context, id string) (Room, error) {
 	room, err := d.rooms.Open(ctx, id)
-	return notingRoom{bounded{thinned{reaching{room}}, maxCells}}, err
+	return bounded{thinned{reaching{room}}, maxCells}, err
 }
 
 func (b bounded) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, error) {

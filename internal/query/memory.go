@@ -64,6 +64,14 @@ func (m *Memory) Lend(ctx context.Context) (_ context.Context, repay func()) {
 	return context.WithValue(ctx, loanKey{}, l), l.repay
 }
 
+// lendApart returns the context for work that a question starts, and that outlasts it. It has a loan of its own from the same Memory, and nothing else.
+func lendApart(question context.Context) (_ context.Context, repay func()) {
+	if l, has := question.Value(loanKey{}).(*loan); has {
+		return l.from.Lend(context.Background())
+	}
+	return context.Background(), func() {}
+}
+
 func (l *loan) repay() {
 	m := l.from
 	m.mu.Lock()

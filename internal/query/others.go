@@ -35,6 +35,9 @@ type VotesQuestion struct {
 	// Pooled says that each of its wants of totals is Pooled. Apart has more relays whose totals must then stay out of the pool.
 	Pooled bool     `cbor:",omitempty"`
 	Apart  []string `cbor:",omitempty"`
+	// Room, if set, asks for that room's votes, with all that was acknowledged. On a relay, other rooms' may come too.
+	// Of the totals it gets the room's pieces alone, which it has wherever it has late votes. The answer has no watermarks.
+	Room string `cbor:"-"`
 }
 
 // Votes answers a VotesQuestion.
@@ -46,6 +49,8 @@ type Votes struct {
 	Gap error
 	// Passed says that, despite a Gap, the true watermarks are known to have passed the question's Until.
 	Passed bool
+	// Age is how many ms before the question the oldest of them was read, leaving out what is settled.
+	Age int64
 }
 
 // others is the relayvote.Others of one verdict. It remembers what it has read, to say how far the verdict can be trusted.
@@ -67,11 +72,15 @@ type others struct {
 	read map[relayvote.Want][]relayvote.Tally
 	// ownVotes has the tallies of the ticket's own room that were left out of those.
 	ownVotes map[relayvote.Want][]relayvote.Tally
-	// fetched has the wants that were read, in order, and surveyed those for which the ticket's own room is read too.
-	fetched, surveyed []relayvote.Want
+	// caughtUp has the wants in which that room has been brought up to date.
+	caughtUp []relayvote.Want
+	// surveyed says that the rules have asked for a survey.
+	surveyed bool
 	// open has the relays whose watermarks have not passed, and gap says why some rooms were not read.
 	open []string
 	gap  error
+	// age is the greatest Age of the votes, and at least 1 once any have been read.
+	age int64
 	// late and erased count the reports and marks that changed a finding.
 	late, erased int
 	// inPieces says that an erased room voted, and that what the finding was with it cannot be worked out.
@@ -101,13 +110,17 @@ func (d *Service) othersOf(ctx context.Context, h *hearing) *others {
 }
 
 func (o *others) Ask(questions ...relayvote.Question) ([]relayvote.Finding, error) {
-	findings, err := consult(o, questions, relayvote.Judge, func(q relayvote.Question) relayvote.Want {
+	wantOf := func(q relayvote.Question) relayvote.Want {
 		return relayvote.Want{Relay: q.Relay, Seconds: q.Reads(o.reads)}
-	})
+	}
+	if err := o.fetch(questions, wantOf); err != nil {
+		return nil, err
+	}
+	findings := answerEach(o, questions, relayvote.Judge, wantOf, func(want relayvote.Want) []relayvote.Tally { return o.read[want] })
 	for i := range findings {
 		findings[i].OutOfReach = o.gap != nil
 	}
-	return findings, err
+	return findings, nil
 }
 
 func (o *others) Compare(questions ...relayvote.Question) ([]relayvote.Control, error) {
@@ -141,54 +154,86 @@ type beside func(accused relayvote.Want) relayvote.Want
 
 // fetchControls fetches, in one round, the accused relays' rooms and the totals beside them. The rooms have mostly been read already.
 func (o *others) fetchControls(questions []relayvote.Question, accusedIn func(relayvote.Question) relayvote.Want, rest beside) error {
-	return o.fetch(questions, func(q relayvote.Question) relayvote.Want { return rest(accusedIn(q)) }, accusedIn)
+	return o.fetchWithOwn(questions, func(q relayvote.Question) relayvote.Want { return rest(accusedIn(q)) }, accusedIn)
 }
 
 // control answers a question from what fetchControls has read.
 func (o *others) control(q relayvote.Question, accused relayvote.Want, rest beside, answer judge[relayvote.Control]) relayvote.Control {
-	totals := changesIn(o.read[rest(accused)])
-	if o.gap == nil { // Otherwise the relay's rooms that are out of reach would pass for strangers.
-		rooms := changesIn(slices.Concat(o.read[accused], o.ownVotes[accused]))
-		totals.now = relayvote.WithoutStrangers(q.Relay, accused.Seconds, totals.now, rooms.now)
-		totals.then = relayvote.WithoutStrangers(q.Relay, accused.Seconds, totals.then, rooms.then)
+	totals := o.totalsFor(accused, rest)
+	if totals.late > 0 && !reflect.DeepEqual(answer(q, accused.Seconds, totals.now), answer(q, accused.Seconds, totals.then)) {
+		o.takeOwnAsInTime(rest(accused))
+		totals = o.totalsFor(accused, rest)
 	}
 	return heedChanges(o, q, accused.Seconds, totals, answer)
+}
+
+// totalsFor returns the totals that have been read, in which the accused relay answers for its own rooms alone.
+func (o *others) totalsFor(accused relayvote.Want, rest beside) changedVotes {
+	totals := changesIn(o.read[rest(accused)])
+	if o.gap != nil {
+		return totals // The relay's rooms that are out of reach would pass for strangers.
+	}
+	rooms, ofItsRooms := changesIn(o.allRoomsOn(accused)), relayvote.WithoutStrangers
+	if o.mayBeBehind() {
+		ofItsRooms = relayvote.WithOneRoomAhead
+	}
+	totals.now = ofItsRooms(accused.Relay, accused.Seconds, totals.now, rooms.now)
+	totals.then = ofItsRooms(accused.Relay, accused.Seconds, totals.then, rooms.then)
+	return totals
 }
 
 // judge answers a question from the tallies of some seconds.
 type judge[T any] func(relayvote.Question, relayvote.Seconds, []relayvote.Tally) T
 
-// consult fetches what some questions need in one round, and answers them.
-func consult[T any](o *others, questions []relayvote.Question, answer judge[T], wantOf func(relayvote.Question) relayvote.Want) ([]T, error) {
-	if err := o.fetch(questions, wantOf); err != nil {
-		return nil, err
-	}
+// answerEach answers some questions whose wants have been fetched.
+func answerEach[T any](o *others, questions []relayvote.Question, answer judge[T], wantOf wanting, tallies func(relayvote.Want) []relayvote.Tally) []T {
 	answers := make([]T, len(questions))
 	for i, q := range questions {
-		answers[i] = heedChanges(o, q, wantOf(q).Seconds, changesIn(o.read[wantOf(q)]), answer)
+		answers[i] = heedChanges(o, q, wantOf(q).Seconds, changesIn(tallies(wantOf(q))), answer)
 	}
-	return answers, nil
+	return answers
 }
 
-func (o *others) fetch(questions []relayvote.Question, wantsOf ...func(relayvote.Question) relayvote.Want) error {
-	var wants []relayvote.Want
+// wanting gives what must be read for a question.
+type wanting func(relayvote.Question) relayvote.Want
+
+func wantsFor(questions []relayvote.Question, wantsOf []wanting) (wants []relayvote.Want) {
 	for _, question := range questions {
 		for _, wantOf := range wantsOf {
-			want := wantOf(question)
-			if _, known := o.read[want]; !known && question.Relay != "" && want.Seconds.Len() > 0 && !slices.Contains(wants, want) {
+			if want := wantOf(question); question.Relay != "" && want.Seconds.Len() > 0 && !slices.Contains(wants, want) {
 				wants = append(wants, want)
 			}
 		}
 	}
-	return o.fetchWants(wants)
+	return wants
+}
+
+// fetch reads, in one round, what some questions need of other rooms and has not been read yet.
+func (o *others) fetch(questions []relayvote.Question, wantsOf ...wanting) error {
+	return o.fetchWants(slices.DeleteFunc(wantsFor(questions, wantsOf), func(want relayvote.Want) bool {
+		_, known := o.read[want]
+		return known
+	}))
+}
+
+// fetchWithOwn is fetch for questions in whose answers the ticket's own room counts too.
+func (o *others) fetchWithOwn(questions []relayvote.Question, wantsOf ...wanting) error {
+	if err := o.fetch(questions, wantsOf...); err != nil {
+		return err
+	}
+	o.catchUp(wantsFor(questions, wantsOf))
+	return nil
+}
+
+func allPooled(wants []relayvote.Want) bool {
+	return !slices.ContainsFunc(wants, func(w relayvote.Want) bool { return w.Relay == relayvote.AllRelays && !w.Pooled })
 }
 
 func (o *others) fetchWants(wants []relayvote.Want) error {
-	q := VotesQuestion{Wants: wants, Passive: o.passive, Incident: o.incident, Whole: o.revised, NoFinalYet: o.noFinalYet}
+	q := VotesQuestion{Wants: wants, Passive: o.passive, Incident: o.incident, Whole: o.revised, NoFinalYet: o.noFinalYet, Pooled: allPooled(wants)}
 	if len(q.Wants) == 0 || o.relays == nil {
 		return nil
 	}
-	q.Pooled = !slices.ContainsFunc(wants, func(w relayvote.Want) bool { return w.Relay == relayvote.AllRelays && !w.Pooled })
 	// Once a gap has left the verdict provisional, its later rounds need not wait for the shard that is missing.
 	if lacking := o.noFinalYet && o.gap != nil && !o.final(); o.closed && !lacking {
 		q.Until = o.reads.To
@@ -206,6 +251,7 @@ func (o *others) fetchWants(wants []relayvote.Want) error {
 	if votes.Gap != nil {
 		o.gap = votes.Gap
 	}
+	o.age = max(o.age, votes.Age, 1)
 	mayBeOpen := votes.Gap != nil && o.noFinalYet && !votes.Passed
 	for i, want := range q.Wants {
 		evidence := votes.Evidence[i]
@@ -214,34 +260,12 @@ func (o *others) fetchWants(wants []relayvote.Want) error {
 			evidence.JoinErasedPieces()
 		}
 		o.inPieces = o.inPieces || evidence.InPieces()
-		if !slices.Contains(o.surveyed, want) {
-			evidence.Tallies = o.setOwnAside(want, evidence.Tallies)
-		}
-		o.read[want], o.fetched = evidence.Tallies, append(o.fetched, want)
+		o.read[want] = o.setOwnAside(want, evidence.Tallies)
 		if relay := cmp.Or(want.About, want.Relay); (mayBeOpen || evidence.Watermark < o.reads.To) && !slices.Contains(o.open, relay) {
 			o.open = append(o.open, relay)
 		}
 	}
 	return nil
-}
-
-// setOwnAside moves the tallies of the ticket's own room to ownVotes, and returns the rest.
-func (o *others) setOwnAside(want relayvote.Want, tallies []relayvote.Tally) []relayvote.Tally {
-	if o.ownVotes == nil {
-		o.ownVotes = map[relayvote.Want][]relayvote.Tally{}
-	}
-	id := relayvote.IDOf(want.Relay, o.room)
-	var own []relayvote.Tally
-	rest := tallies[:0]
-	for _, t := range tallies {
-		if t.Room == id {
-			own = append(own, t)
-		} else {
-			rest = append(rest, t)
-		}
-	}
-	o.ownVotes[want] = own
-	return rest
 }
 
 // changedVotes has some tallies as they are now, and as they were when the watermarks passed. It counts the late reports and the erased marks.

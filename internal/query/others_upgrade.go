@@ -41,7 +41,6 @@ func (d *Service) relaysLackingVotes(ctx context.Context, h *hearing) (relays []
 	if len(relays) == 0 || !upgrading.LacksVotes(ctx, trying.Widen(surveyMs, surveyMs).Intersect(h.reads())) {
 		return nil
 	}
-	h.inputs.unstamped = true // no stamp shows when the wait is over
 	return relays
 }
 
@@ -72,7 +71,7 @@ func untilAnswered(rows account.Rows) (span clock.Span) {
 // awaitVotes keeps some relays open, if the verdict has compared anybody with their newcomers.
 func (o *others) awaitVotes(relays []string) {
 	for _, relay := range relays {
-		if len(o.surveyed) > 0 && !slices.Contains(o.open, relay) {
+		if o.surveyed && !slices.Contains(o.open, relay) {
 			o.open = append(o.open, relay)
 		}
 	}

@@ -2,12 +2,11 @@ package query
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 
 	"example.com/freezeframe/internal/diagnosis/rules"
-	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/panel"
 	"example.com/freezeframe/internal/lane/scan"
@@ -56,15 +55,15 @@ const (
 
 func (h *hearing) ofPanel() bool { return h.panel == panelCompared }
 
-// onPanelIfLarge has the rules judge, on the panel if they may. The hearing's later questions go to the same witnesses.
-func (d *Service) onPanelIfLarge(ctx context.Context, h *hearing, judge func() (*verdict.Verdict, error)) (*verdict.Verdict, error) {
+// narrowedToPanel returns a hearing whose witnesses are the panel's, and its room. It returns nil if the room is sure not to use one.
+func (d *Service) narrowedToPanel(ctx context.Context, everybody hearing) (*hearing, *panelRoom) {
 	from, ready := d.panelFrom()
-	own := h.first.Accounts.Of(h.participant)
-	attended := reportedIn(own, h.span)
-	if perSecond(h.first.Coverage.Reports, attended) <= from || !onlyWatches(own) {
-		return judge()
+	own := everybody.first.Accounts.Of(everybody.participant)
+	attended := reportedIn(own, everybody.span)
+	if perSecond(everybody.first.Coverage.Reports, attended) <= from || !onlyWatches(own) {
+		return nil, nil
 	}
-	everybody, narrowed := *h, *h.subject
+	h := everybody
 	room := &panelRoom{Room: h.room, ready: ready, judging: true, use: &h.panel}
 	room.convene = sync.OnceValues(func() (*guests, error) {
 		if large, err := everybody.audienceOver(ctx, from, attended); !large {
@@ -72,14 +71,9 @@ func (d *Service) onPanelIfLarge(ctx context.Context, h *hearing, judge func() (
 		}
 		return d.guestsOf(ctx, &everybody, own)
 	})
-	narrowed.room, h.subject = room, &narrowed
-	v, err := judge()
-	if errors.Is(err, rules.ErrThinPanel) {
-		h.subject, h.panel = everybody.subject, noPanel
-		return judge()
-	}
-	room.judging = false
-	return v, err
+	h.subject = new(*h.subject)
+	h.room = room
+	return &h, room
 }
 
 // reportedIn returns the part of a span from the first of some sessions' reports in it to the last, or all of it if there is none.
@@ -100,15 +94,13 @@ func reportedIn(accounts scan.Accounts, span clock.Span) (part clock.Span) {
 // perSecond counts a second that is begun as a whole one, so that it is no more than the sessions that report once a second.
 func perSecond(reports int, in clock.Span) int { return reports / int((in.Length()+999)/1000) }
 
+// onlyWatches reports whether somebody is a viewer in all of their sessions that count: those with reports, or else the silent ones.
 func onlyWatches(accounts scan.Accounts) bool {
-	for i := range accounts {
-		for _, row := range accounts[i].Rows {
-			if len(row.Layout.Shape.Sent) > 0 || panel.OnStage(accounts[i].Session.Role) {
-				return false
-			}
-		}
-	}
-	return true
+	reported := slices.ContainsFunc(accounts, func(a scan.Packed) bool { return len(a.Rows) > 0 })
+	return !slices.ContainsFunc(accounts, func(a scan.Packed) bool {
+		sends := slices.ContainsFunc(a.Rows, func(row account.Row) bool { return len(row.Layout.Shape.Sent) > 0 })
+		return sends || panel.OnStage(a.Session.Role) && (len(a.Rows) > 0 || !reported)
+	})
 }
 
 // audienceOver reports whether more than so many reported in an average second of the span, or else of a part of it.

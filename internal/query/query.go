@@ -16,7 +16,6 @@ import (
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/apierr"
-	"example.com/freezeframe/internal/lib/ttlcache"
 	"example.com/freezeframe/report"
 )
 
@@ -43,11 +42,10 @@ type Service struct {
 	cohorts   Cohorts   // likewise
 	now       func() time.Time
 	// stages has, by room, the senders whose reports recent tickets needed.
-	stages     *lru.Cache[string, []string]
-	timelines  sharing[timelineKey, timeline.Timeline]
-	counts     countMemo
-	precedents *ttlcache.Cache[repeatKey, *precedent]
-	juries     *Juries // may be nil
+	stages    *lru.Cache[string, []string]
+	timelines sharing[timelineKey, timeline.Timeline]
+	counts    countMemo
+	juries    *Juries // may be nil
 	// crowded has the rooms in which the last search for a crowd of namesakes has found one.
 	crowded *lru.Cache[string, struct{}]
 }
@@ -57,14 +55,11 @@ func New(rooms Rooms, now func() time.Time) *Service {
 	stages, _ := lru.New[string, []string](stagedRooms) // fails only for a size of zero
 	crowded, _ := lru.New[string, struct{}](stagedRooms)
 	relays, _ := rooms.(Relays)
-	incidents, has := rooms.(Incidents)
-	if has {
-		incidents = notingIncidents{incidents}
-	}
+	incidents, _ := rooms.(Incidents)
 	cohorts, _ := rooms.(Cohorts)
 	return &Service{
 		rooms: rooms, cohorts: cohorts, relays: relays, incidents: incidents, now: now,
-		stages: stages, crowded: crowded, precedents: ttlcache.New[repeatKey, *precedent](keptRepeatBytes),
+		stages: stages, crowded: crowded,
 	}
 }
 

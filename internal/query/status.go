@@ -12,6 +12,7 @@ import (
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/report"
 )
 
 // namedInSentence is how many of the awaited a sentence names.
@@ -79,7 +80,7 @@ func (s *standing) status() verdict.Status {
 }
 
 func (h *hearing) waiting(culprit string) *verdict.Waiting {
-	w := &verdict.Waiting{Until: h.reads().To, Sessions: h.first.Coverage.Awaited, Relays: h.others.open, ReportedTo: reportedTo(h.first.People)}
+	w := &verdict.Waiting{Until: h.reads().To, Sessions: h.first.Coverage.Awaited, Relays: h.others.open, ReportedTo: reportedTo(h.first.People), OthersAge: h.others.age}
 	for _, m := range h.first.Coverage.Named {
 		w.People = append(w.People, verdict.Awaited{Participant: m.Participant, Name: m.Name, Session: m.Session})
 	}
@@ -88,10 +89,15 @@ func (h *hearing) waiting(culprit string) *verdict.Waiting {
 	return w
 }
 
-// awaitsEarlierSession reports whether the room still waits for a session of the person's that joined before all that the verdict reads.
+// awaitsEarlierSession reports whether the room still waits for a session of the person's that the rules have left out,
+// as it joined before all that they read and has no report in that.
 func (h *hearing) awaitsEarlierSession() bool {
-	return !h.closed() && slices.ContainsFunc(h.first.Coverage.Named, func(m scan.Member) bool {
-		return m.Participant == h.participant && m.From < h.reads().From
+	openFrom := max(h.reads().From, h.first.Watermark)
+	return !h.closed() && slices.ContainsFunc(h.first.People, func(m scan.Member) bool {
+		heard := slices.ContainsFunc(h.first.Accounts, func(a scan.Packed) bool { return a.Session.ID == m.Session && len(a.Rows) > 0 })
+		unmeasured := slices.ContainsFunc(h.first.Registrations, func(s report.Session) bool { return s.ID == m.Session && s.Unmeasured() })
+		leftOut, owes := m.From < rules.Reads(h.span).From && !heard, (m.Open || m.To >= openFrom) && !unmeasured
+		return m.Participant == h.participant && leftOut && owes
 	})
 }
 

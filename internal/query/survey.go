@@ -9,13 +9,11 @@ func (o *others) Survey(questions ...relayvote.Question) ([]relayvote.Survey, er
 	wantOf := func(q relayvote.Question) relayvote.Want {
 		return relayvote.Want{Relay: q.Relay, Seconds: q.Surveyed(o.reads)}
 	}
-	for _, q := range questions {
-		o.surveyed = append(o.surveyed, wantOf(q))
-	}
-	surveys, err := consult(o, questions, relayvote.SurveyOf, wantOf)
-	if err != nil {
+	o.surveyed = true
+	if err := o.fetchWithOwn(questions, wantOf); err != nil {
 		return nil, err
 	}
+	surveys := answerEach(o, questions, relayvote.SurveyOf, wantOf, o.allRoomsOn)
 	var stretches []relayvote.Question
 	for i, s := range surveys {
 		if s.Chronic != nil {

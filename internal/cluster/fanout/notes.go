@@ -68,10 +68,6 @@ func noteNames(ctx context.Context, room string, q *scan.Question, a *scan.Answe
 				s.named[m.Participant] = true
 			}
 		}
-		// A stamp stands for their accounts, in a verdict that is given again.
-		for i := 0; q.Stamp != nil && i < len(q.Stamp.People); i++ {
-			s.named[q.Stamp.People[i]] = true
-		}
 		for i := range a.Accounts {
 			if session := &a.Accounts[i].Session; session.Name != "" {
 				s.named[session.Participant] = true

@@ -41,6 +41,7 @@ type ownedVotes struct {
 	Expired  int64
 	Gap      *apierr.Error `cbor:",omitempty"`
 	Passed   bool          `cbor:",omitempty"`
+	Age      int64         `cbor:",omitempty"`
 	// Refusal is an error that no other copy should be asked about.
 	Refusal *apierr.Error `cbor:",omitempty"`
 }
@@ -48,6 +49,9 @@ type ownedVotes struct {
 // Votes asks the owners of some relays for their votes. Package owner says why that is enough.
 func (r *Router) Votes(ctx context.Context, q *query.VotesQuestion) (*query.Votes, error) {
 	defer stepAsideIfSlow(ctx)()
+	if q.Room != "" {
+		return r.votesOfRoom(ctx, q), nil
+	}
 	if !forOwners(q) {
 		if q.Incident && q.Until != 0 {
 			if votes := r.votesWhileOpen(ctx, q); votes != nil {
@@ -86,6 +90,7 @@ func (r *Router) Votes(ctx context.Context, q *query.VotesQuestion) (*query.Vote
 				all.Evidence[i] = got.Evidence[j]
 			}
 			all.Expired, all.Gap = max(all.Expired, got.Expired), cmp.Or(all.Gap, got.Gap)
+			all.Age = max(all.Age, got.Age)
 			all.Passed = all.Passed && (got.Gap == nil || got.Passed)
 			return nil
 		})
@@ -126,7 +131,7 @@ func (r *Router) votesOfOneOwner(ctx context.Context, id uint32, q *query.VotesQ
 	if got.Refusal != nil {
 		return nil, got.Refusal
 	}
-	votes := &query.Votes{Evidence: got.Evidence, Expired: got.Expired, Passed: got.Passed}
+	votes := &query.Votes{Evidence: got.Evidence, Expired: got.Expired, Passed: got.Passed, Age: got.Age}
 	if got.Gap != nil {
 		votes.Gap = got.Gap
 	}
@@ -180,7 +185,7 @@ func (r *Router) ServeOwners(on *rpc.Server, gate Gate, replicas Replicas) *owne
 			return &ownedVotes{Refusal: apierr.From(err)}, nil
 		}
 		// More may have expired since the votes were gathered.
-		reply := &ownedVotes{Evidence: votes.Evidence, Expired: max(votes.Expired, replica.LogTime().Expired), Passed: votes.Passed}
+		reply := &ownedVotes{Evidence: votes.Evidence, Expired: max(votes.Expired, replica.LogTime().Expired), Passed: votes.Passed, Age: votes.Age}
 		if votes.Gap != nil {
 			reply.Gap = apierr.From(votes.Gap)
 		}

@@ -126,10 +126,15 @@ func serves(key pageKey, apart *relayvote.Groups, want relayvote.Want) bool {
 	return !key.pooled || apart.Has(relayvote.TotalID(want.About))
 }
 
+// isExact reports whether a page has all that has been acknowledged, up to a second.
+func (r *pageUse) isExact(p *page, last int64) bool {
+	return p.stamp == r.board.Stamp(p.first) && relayvote.Settled(last, p.watermark)
+}
+
 // accepts reports whether a page will do up to a second.
 func (r *pageUse) accepts(p *page, last int64) bool {
 	switch age := r.at.Sub(p.at); {
-	case p.stamp == r.board.Stamp(p.first) && relayvote.Settled(last, p.watermark):
+	case r.isExact(p, last):
 		return true
 	case r.incident && !r.exact && p.apart != nil && p.gap == nil && age < chronicLife:
 		return true
@@ -147,6 +152,9 @@ func (r *pageUse) takeKept(votes *query.Votes, evidence *relayvote.Evidence, wan
 		if p != nil {
 			p.addTo(evidence, want.Seconds)
 			votes.Expired, votes.Gap = max(votes.Expired, p.expired), cmp.Or(votes.Gap, p.gap)
+			if !r.isExact(p, lastIn(want, first)) {
+				votes.Age = max(votes.Age, r.at.Sub(p.at).Milliseconds())
+			}
 		}
 		return p != nil
 	}

@@ -129,6 +129,18 @@ func TestARenewalTakesOneRoundAndKeepsNobodyWaiting(t *testing.T) {
 	})
 }
 
+func TestAnAnswerSaysHowOldItsOpenPagesAre(t *testing.T) {
+	now := time.Unix(1700, 0)
+	keeper := owner.NewKeeper(new(poolingShards), func() time.Time { return now })
+	q := &query.VotesQuestion{Wants: []relayvote.Want{{Relay: "r", Seconds: relayvote.Seconds{First: 1600, Next: 1616}}}}
+	for _, want := range []int64{0, 2000, 0, 2000} {
+		if got, err := keeper.Answer(t.Context(), q, new(notice.Board)); err != nil || got.Age != want {
+			t.Errorf("got %+v and %v, want an age of %d ms", got, err, want)
+		}
+		now = now.Add(2 * time.Second)
+	}
+}
+
 // poolingShards note which relays each gathering kept out of its pool.
 type poolingShards struct {
 	busyShards

@@ -3,6 +3,7 @@ package shard
 import (
 	"errors"
 
+	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/lane/scan"
 )
 
@@ -75,7 +76,7 @@ func (s *Shard) restIfQuiet(h *held, index uint64) error {
 		return err
 	}
 	h.mu.RLock()
-	summed := scan.RestOf(&view{shard: s, held: h, logTime: logTime}, h.lane.JoinedLate())
+	summed := scan.RestOf(&view{shard: s, held: h, logTime: logTime}, h.lane.JoinedLate(), !s.replaysBefore(placement.VersionOfRelease6))
 	h.mu.RUnlock()
 	s.markDirty(h)
 	s.setRest(h, &rest{Rest: summed, Frontier: frontier, Active: h.head.Active, ID: h.id, Index: index})

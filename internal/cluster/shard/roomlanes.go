@@ -73,6 +73,7 @@ type laneList struct {
 type restingLane struct {
 	*rest
 	number int
+	span   clock.Span // that it Concerns
 	// before is the sum of the lanes before it in the list, and earliest is the least start of its span and the later ones'.
 	before   scan.Unended
 	earliest int64
@@ -157,16 +158,16 @@ func (r *roomLanes) list(room *command.Room, from int, gone int64) *laneList {
 		case rest == nil || rest.Active < gone:
 			l.notResting = append(l.notResting, number)
 		default:
-			l.resting = append(l.resting, restingLane{rest: rest, number: number})
+			l.resting = append(l.resting, restingLane{rest: rest, number: number, span: rest.Concerns()})
 		}
 	}
-	slices.SortFunc(l.resting, func(a, b restingLane) int { return cmp.Compare(a.Span.To, b.Span.To) })
+	slices.SortFunc(l.resting, func(a, b restingLane) int { return cmp.Compare(a.span.To, b.span.To) })
 	sum, earliest := &l.total, clock.Always.To
 	for i := range l.resting {
 		one, back := &l.resting[i], &l.resting[len(l.resting)-1-i]
 		one.before, sum.Unended = sum.Unended, sum.Plus(one.Unended)
 		sum.Extent, sum.Frontier, sum.Active = sum.Extent.Cover(one.Extent), min(sum.Frontier, one.Frontier), min(sum.Active, one.Active)
-		earliest = min(earliest, back.Span.From)
+		earliest = min(earliest, back.span.From)
 		back.earliest = earliest
 	}
 	return l
@@ -174,12 +175,12 @@ func (r *roomLanes) list(room *command.Room, from int, gone int64) *laneList {
 
 // during returns the resting lanes in which something happened in a span, and the unended sessions of those that were over by then.
 func (l *laneList) during(span clock.Span) (numbers []int, earlier scan.Unended) {
-	first := sort.Search(len(l.resting), func(i int) bool { return l.resting[i].Span.To > span.From })
+	first := sort.Search(len(l.resting), func(i int) bool { return l.resting[i].span.To > span.From })
 	if first == len(l.resting) {
 		return nil, l.total.Unended
 	}
 	for i := first; i < len(l.resting) && l.resting[i].earliest < span.To; i++ {
-		if l.resting[i].Span.Overlaps(span) {
+		if l.resting[i].span.Overlaps(span) {
 			numbers = append(numbers, l.resting[i].number)
 		}
 	}

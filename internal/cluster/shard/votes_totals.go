@@ -7,10 +7,10 @@ import (
 	"example.com/freezeframe/internal/lane/votes"
 )
 
-// readTotals adds this shard's part of the totals of all relays to the evidence. Unless apart is nil, it pools all other groups.
+// readTotals adds this shard's part of the totals of all relays to the evidence.
 // A room that is all here, and has nothing late or erased, goes into the totals. Any other is passed on in pieces.
-func (s *Shard) readTotals(evidence *relayvote.Evidence, want relayvote.Want, apart *relayvote.Groups) error {
-	totals := relayvote.Totals{Seconds: want.Seconds, Apart: apart}
+func (s *Shard) readTotals(evidence *relayvote.Evidence, want relayvote.Want, q *VotesQuestion) error {
+	totals := relayvote.Totals{Seconds: want.Seconds, Apart: q.groupsApart(want)}
 	// A straggler then costs the seconds of its own page alone. But a room is named for how it fared in all the seconds.
 	parts := votes.PagesOver(want.Seconds)
 	if want.Named {
@@ -19,15 +19,17 @@ func (s *Shard) readTotals(evidence *relayvote.Evidence, want relayvote.Want, ap
 	for _, seconds := range parts {
 		part := want
 		part.Seconds = seconds.Intersect(want.Seconds)
-		if err := s.addToTotals(evidence, &totals, part); err != nil {
+		if err := s.addToTotals(evidence, &totals, part, q.Room); err != nil {
 			return err
 		}
 	}
-	evidence.Tallies = append(evidence.Tallies, totals.Tallies()...)
+	if q.Room == "" {
+		evidence.Tallies = append(evidence.Tallies, totals.Tallies()...)
+	}
 	return nil
 }
 
-func (s *Shard) addToTotals(evidence *relayvote.Evidence, totals *relayvote.Totals, want relayvote.Want) error {
+func (s *Shard) addToTotals(evidence *relayvote.Evidence, totals *relayvote.Totals, want relayvote.Want, onlyRoom string) error {
 	sums := s.votes.SumLanes(want)
 	defer sums.Release()
 	for _, page := range votes.PagesOver(want.Seconds) {
@@ -62,7 +64,7 @@ func (s *Shard) addToTotals(evidence *relayvote.Evidence, totals *relayvote.Tota
 		}
 		if !isPiece {
 			totals.AddRoom(relayvote.TotalID(key.Relay), tally)
-		} else if err := s.addPiece(evidence, key, tally); err != nil {
+		} else if err := s.addPiece(evidence, key, tally, onlyRoom); err != nil {
 			return err
 		}
 	}
@@ -92,7 +94,7 @@ func (l lanesInPieces) has(lane uint64) (bool, error) {
 }
 
 // addPiece gives the erased lanes of one room the same id, so that the totals as they first stood can be worked out.
-func (s *Shard) addPiece(evidence *relayvote.Evidence, key votes.SumKey, tally relayvote.Tally) error {
+func (s *Shard) addPiece(evidence *relayvote.Evidence, key votes.SumKey, tally relayvote.Tally, onlyRoom string) error {
 	tally = tally.Within(tally.Seconds())
 	tally.Counts = slices.Clone(tally.Counts)
 	var named relayvote.Evidence
@@ -101,6 +103,9 @@ func (s *Shard) addPiece(evidence *relayvote.Evidence, key votes.SumKey, tally r
 	}
 	piece, joined := s.votes.WasPartOf(key.Lane)
 	for _, t := range named.Tallies {
+		if onlyRoom != "" && t.Room != relayvote.IDOf(key.Relay, onlyRoom) {
+			continue
+		}
 		if t.Erased && joined {
 			t.Room = markOf(key.Relay, piece.Shard, piece.Home)
 			named.Whole = append(named.Whole, t.Room)

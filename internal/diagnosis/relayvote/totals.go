@@ -186,6 +186,17 @@ func (e *Evidence) JoinErasedPieces() {
 // A second stands as it is unless the group has more rooms in it than the relay, so that it stays as recent as the other totals.
 // The strangers are no witnesses either: they cannot be told from own rooms that reported between the two readings.
 func WithoutStrangers(relay string, seconds Seconds, tallies, ownRooms []Tally) []Tally {
+	return withOwnRooms(relay, seconds, tallies, ownRooms, func(group, own int) bool { return group > own })
+}
+
+// WithOneRoomAhead is WithoutStrangers where one of the relay's rooms has been read later than the totals, which may lack it or some of
+// its reports. Only a second in which they lack more than one room stands as it is.
+func WithOneRoomAhead(relay string, seconds Seconds, tallies, ownRooms []Tally) []Tally {
+	return withOwnRooms(relay, seconds, tallies, ownRooms, func(group, own int) bool { return group+shareUnits >= own })
+}
+
+// withOwnRooms puts the total of a relay's rooms in place of its group's, in the seconds for whose units that is wanted.
+func withOwnRooms(relay string, seconds Seconds, tallies, ownRooms []Tally, replaces func(group, own int) bool) []Tally {
 	id := TotalID(relay)
 	var group, rest []Tally
 	for _, t := range tallies {
@@ -200,13 +211,29 @@ func WithoutStrangers(relay string, seconds Seconds, tallies, ownRooms []Tally) 
 	for _, room := range Sum(ownRooms, seconds) {
 		own.AddRoom(id, room)
 	}
-	for _, total := range AddUp(group, seconds) {
-		for i, counts := range total.Counts {
-			if counts.Total() > ownCounts[i].Total() {
-				total.Counts[i] = ownCounts[i]
-			}
-		}
-		rest = append(rest, total)
+	total := Tally{Room: id, First: seconds.First, Counts: make([]Counts, seconds.Len())}
+	for _, sum := range AddUp(group, seconds) {
+		total = sum
 	}
-	return rest
+	for i, counts := range total.Counts {
+		if replaces(counts.Total(), ownCounts[i].Total()) {
+			total.Counts[i] = ownCounts[i]
+		}
+	}
+	if total.Total() == 0 {
+		return rest
+	}
+	return append(rest, total)
+}
+
+// RoomsIn returns the most rooms that some totals and pieces have in any second. A room counts once for each of its relays.
+func RoomsIn(tallies []Tally, seconds Seconds) (most int) {
+	all := make([]Counts, seconds.Len())
+	for _, total := range AddUp(tallies, seconds) {
+		AddCounts(all, total.Counts)
+	}
+	for _, counts := range all {
+		most = max(most, counts.Total()/shareUnits)
+	}
+	return most
 }

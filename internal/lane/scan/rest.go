@@ -24,6 +24,8 @@ type Rest struct {
 	// Lanes and Sessions count them.
 	Lanes, Sessions int
 	Unended
+	// CoversRemarks is false for a rest from before cluster version 8.
+	CoversRemarks bool `cbor:",omitempty"`
 }
 
 // Unended counts the sessions that have neither a last report nor a left_at, and the reports that they owe in rateMs.
@@ -39,11 +41,12 @@ func (u Unended) owed(ends clock.Span, now int64) int {
 }
 
 // RestOf sums up a lane. Late covers the times for which it counts a session as late.
-func RestOf(lane Lane, late clock.Span) Rest {
+// With remarks, it also covers all that a backend has said of a stay, which may be long after its last report.
+func RestOf(lane Lane, late clock.Span, remarks bool) Rest {
 	r := lane.Roster()
 	var extent Answer
 	_ = extent.extent(&Question{Extent: true}, lane) // which cannot fail
-	rest := Rest{Span: late, Extent: extent.Extent, Lanes: 1}
+	rest := Rest{Span: late, Extent: extent.Extent, Lanes: 1, CoversRemarks: remarks}
 	for slot := range uint32(r.Len()) {
 		if r.Vacant(slot) {
 			continue
@@ -52,6 +55,9 @@ func RestOf(lane Lane, late clock.Span) Rest {
 		stay := StayOf(r.Stay(slot), saved.Ending())
 		rest.Span = rest.Span.Cover(stay.Span).Cover(saved.Extent())
 		rest.Sessions++
+		if s := r.Stay(slot); remarks && s.Remark != (report.Remark{}) {
+			rest.Span = rest.Span.Cover(remarkedStay(s))
+		}
 		switch {
 		case !stay.Open:
 		case r.Remark(slot).Unmeasured():
@@ -64,6 +70,22 @@ func RestOf(lane Lane, late clock.Span) Rest {
 		rest.Span = rest.Span.Widen(restMargin, restMargin)
 	}
 	return rest
+}
+
+// remarkedStay returns the time in which a session's remark can be observed.
+func remarkedStay(s *report.Session) clock.Span {
+	if s.LeftAt == 0 && s.Unmeasured() {
+		return clock.Span{From: s.JoinedAt, To: s.JoinedAt + report.UnmeasuredStay}
+	}
+	return clock.Span{From: s.JoinedAt, To: s.LeftAt + 1}
+}
+
+// Concerns returns the time whose questions the lanes must answer themselves.
+func (r *Rest) Concerns() clock.Span {
+	if r.CoversRemarks || r.Span.Empty() {
+		return r.Span
+	}
+	return r.Span.Widen(0, report.UnmeasuredStay)
 }
 
 // Answer is that of the lanes, with their least watermark. Unended must count only those whose Span is before the question's time.
@@ -110,9 +132,6 @@ func (q *Question) Time() clock.Span {
 	}
 	if q.Toll != nil {
 		read = read.Cover(q.Toll.Need().Ends)
-	}
-	if q.Stamp != nil {
-		read = read.Cover(q.Stamp.Ends)
 	}
 	for _, span := range q.Saved {
 		read = read.Cover(span)

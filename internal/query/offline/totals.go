@@ -18,6 +18,20 @@ func (rs *Rooms) totals(seconds relayvote.Seconds) []relayvote.Tally {
 	return fullest(seconds, relayvote.AddUp(relayvote.WithoutErased(pieces), seconds), exported)
 }
 
+// piecesOf returns one room's part of the totals.
+func (rs *Rooms) piecesOf(id string, seconds relayvote.Seconds) (pieces []relayvote.Tally) {
+	if rs.rooms[id] == nil {
+		return nil
+	}
+	for relay, tallies := range rs.talliesOf(rs.rooms[id]) {
+		for _, t := range relayvote.AppendWithin(nil, seconds, tallies...) {
+			t.Room = relayvote.PieceID(relay, t.Room)
+			pieces = append(pieces, t)
+		}
+	}
+	return pieces
+}
+
 // troubledRooms names the rooms that have a MostlyTroubled tally on some relay.
 func (rs *Rooms) troubledRooms(seconds relayvote.Seconds) map[relayvote.RoomID]string {
 	names := map[relayvote.RoomID]string{}

@@ -23,13 +23,16 @@ func (rs *Rooms) Votes(_ context.Context, q *query.VotesQuestion) (*query.Votes,
 		if rs.options.RelaysLag > 0 {
 			evidence.Watermark = rs.End().UnixMilli() - rs.options.RelaysLag
 		}
-		if want.Relay == relayvote.AllRelays {
+		switch {
+		case want.Relay != relayvote.AllRelays:
+			evidence.Tallies = rs.tallies(want, true)
+		case q.Room != "":
+			evidence.Tallies = rs.piecesOf(q.Room, want.Seconds)
+		default:
 			evidence.Tallies = rs.totals(want.Seconds)
 			if want.Named {
 				evidence.Names = rs.troubledRooms(want.Seconds)
 			}
-		} else {
-			evidence.Tallies = rs.tallies(want, true)
 		}
 		for _, t := range evidence.Tallies {
 			if t.Erased { // a recording gave no final before, so its marks are taken as they are

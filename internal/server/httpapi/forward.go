@@ -27,6 +27,8 @@ type ruling struct {
 	Reading *verdict.Reading
 	Side    verdict.Side
 	Status  verdict.Status
+	// OthersAge is as in a verdict.Waiting.
+	OthersAge int64 `cbor:",omitempty"`
 }
 
 func (s *Server) answerTicket(w http.ResponseWriter, c *call, t *ticket) error {
@@ -189,6 +191,12 @@ func (a *answer) mayName() []string {
 
 func (s *Server) ruleHere(ctx context.Context, t *ticket, about func(*verdict.Reading), use func(*ruling) error) error {
 	return s.judge(fanout.WithSources(ctx), t, about, func(_ context.Context, a answer) error {
-		return withJSON(a, func(encoded []byte) error { return use(&ruling{encoded, a.Reading, a.Side, a.Status}) })
+		return withJSON(a, func(encoded []byte) error {
+			r := &ruling{JSON: encoded, Reading: a.Reading, Side: a.Side, Status: a.Status}
+			if a.Waiting != nil {
+				r.OthersAge = a.Waiting.OthersAge
+			}
+			return use(r)
+		})
 	})
 }

@@ -24,9 +24,10 @@ const (
 	// maxWait is under the 30 s after which many proxies give up on an answer.
 	maxWait = 25 * time.Second
 	// Two hearings of a held ticket are firstRest apart at least. That doubles up to longestRest while they find the same.
-	firstRest, longestRest = 250 * time.Millisecond, 2 * time.Second
-	// unpromptedRest is the time between the hearings of a verdict that can change where no glance sees it. Other rooms are read as far behind.
-	unpromptedRest = 5 * time.Second
+	firstRest, longestRest = 250 * time.Millisecond, 1500 * time.Millisecond
+	// No glance sees other rooms. So a verdict that has read them is heard again when what it read is othersLife old, by when their owner has newer votes.
+	// One that lanes cannot stamp is heard as often.
+	othersLife = 4500 * time.Millisecond
 	// releaseWait is how long the held tickets of a process that is stopping may queue for their last hearings. It has 5 s for all requests.
 	releaseWait = 3 * time.Second
 )
@@ -71,15 +72,15 @@ type heldTicket struct {
 	waiting
 	until time.Time
 
-	// last is the latest verdict, which was no news. saved is the count of a glance from before its hearing, or uncounted.
+	// last is the latest verdict, which was no news. stamp is that of a glance from before its hearing, or unstamped.
 	last  standing
-	saved int
+	stamp uint64
 	rest  time.Duration
 }
 
 // holdTicket returns a ticket's ruling once it is news, or the time is up.
 func (s *Server) holdTicket(c *call, t *ticket, w waiting) (*ruling, error) {
-	h := &heldTicket{server: s, call: c, ticket: t, waiting: w, until: time.Now().Add(w.atMost), saved: uncounted, rest: firstRest}
+	h := &heldTicket{server: s, call: c, ticket: t, waiting: w, until: time.Now().Add(w.atMost), stamp: unstamped, rest: firstRest}
 	if t.parsed != nil && t.Options.At == 0 {
 		t.Options.At = s.Now().UnixMilli() // "5 minutes ago" must not move meanwhile
 	}
@@ -92,19 +93,27 @@ func (s *Server) holdTicket(c *call, t *ticket, w waiting) (*ruling, error) {
 	if news != nil || err != nil {
 		return news, err
 	}
+	news, err = h.awaitNews()
+	// The caller may have signed out meanwhile, or lost their key. A refusal can hold names too.
+	if refused := s.admit(c, agents); refused != nil {
+		return nil, refused
+	}
+	return news, err
+}
+
+func (h *heldTicket) awaitNews() (news *ruling, err error) {
 	for news == nil {
 		if err := h.awaitChange(); err != nil {
 			return nil, err
 		}
 		news, err = h.hearAgain()
 		if isPassing(err) && !h.isOver() {
-			h.saved = uncounted
+			h.stamp = unstamped
 		} else if err != nil {
 			return nil, err
 		}
 	}
-	// The caller may have signed out meanwhile, or lost their key.
-	return news, s.admit(c, agents)
+	return news, nil
 }
 
 // isOver reports whether the ticket is to be held no longer.
@@ -120,7 +129,7 @@ func (h *heldTicket) begin() (news *ruling, _ error) {
 		glance, openUntil, err := h.server.service.GlanceAhead(ctx, t.Room, t.Participant, t.Span)
 		h.call.held += time.Since(began)
 		if err == nil { // or else the hearing finds out why
-			h.saved = sightOf(glance, 0).saved
+			h.stamp = sightOf(glance, 0).stamp
 		}
 		if openUntil != 0 && h.since == "" {
 			h.last = standing{Watermark: glance.Watermark, Waiting: &verdict.Waiting{Until: openUntil}, Reading: verdict.Reading{Room: t.Room}}
@@ -138,6 +147,9 @@ func (h *heldTicket) hear(ctx context.Context) (news *ruling, _ error) {
 		h.last = standing{}
 		if err := json.Unmarshal(r.JSON, &h.last); err != nil {
 			return fmt.Errorf("a held ticket's verdict: %w", err)
+		}
+		if h.last.Waiting != nil {
+			h.last.Waiting.OthersAge = r.OthersAge
 		}
 		changed := h.since != "" && h.last.Digest != h.since
 		settled := r.Status != verdict.Provisional || h.last.Waiting == nil
@@ -185,7 +197,7 @@ func (h *heldTicket) awaitChange() error {
 	defer stop()
 	timeUp := time.After(time.Until(h.until))
 	var due <-chan time.Time
-	for latest := (sight{saved: h.saved}); ; {
+	for latest := (sight{stamp: h.stamp}); ; {
 		select {
 		case <-timeUp:
 			return nil
@@ -198,7 +210,7 @@ func (h *heldTicket) awaitChange() error {
 				due = time.After(time.Until(heard.Add(rest)))
 			}
 		case <-due:
-			h.saved, h.rest = latest.saved, min(2*h.rest, longestRest)
+			h.stamp, h.rest = latest.stamp, min(2*h.rest, longestRest)
 			return nil
 		}
 	}
@@ -208,17 +220,19 @@ func (h *heldTicket) awaitChange() error {
 func (h *heldTicket) restAfter(now sight) (_ time.Duration, prompted bool) {
 	awaited := h.last.Waiting
 	closes := now.watermark >= awaited.Until
+	untilStale := max(firstRest, othersLife-time.Duration(awaited.OthersAge)*time.Millisecond)
 	switch {
 	case now.gone, closes && h.last.Watermark < awaited.Until:
 		return firstRest, true
 	case closes: // only other rooms keep it provisional
-		return h.rest, true
+		return min(h.rest, untilStale), true
 	case h.since == "":
 		return 0, false
-	case now.saved != h.saved:
-		return h.rest, true
+	case now.stamp != h.stamp:
+		return min(h.rest, untilStale), true
 	}
-	return unpromptedRest, len(awaited.Relays) > 0 || now.saved == uncounted
+	readsOthers := awaited.OthersAge > 0 || len(awaited.Relays) > 0
+	return untilStale, readsOthers || now.stamp == unstamped
 }
 
 func (s *Server) isStopping() bool {

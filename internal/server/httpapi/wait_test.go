@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"strings"
@@ -10,6 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/bubble"
@@ -190,6 +193,71 @@ func TestHeldTicketsAreBoundedShareTheirGlancesAndOutliveAShutdown(t *testing.T)
 			t.Errorf("all were answered after %s, and %d rooms are still watched", took, len(b.watches.rooms))
 		}
 	})
+}
+
+func TestAHeldTicketIsHeardAgainAfterARegistration(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		b := newOpenRig(t)
+		b.hold(ticketLine+"&wait=10000&since="+b.digest, "", func() {
+			b.register("7731", "u-9", "Eve")
+			time.Sleep(time.Second)
+			if hearings := b.hearings.Load(); hearings != 2 {
+				t.Errorf("a second after the registration, it has been heard %d times", hearings)
+			}
+		})
+	})
+}
+
+func TestAHeldTicketsRefusalIsNotForWhoeverHasSignedOut(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		b := newOpenRig(t)
+		cookie, _, _ := strings.Cut(b.want(http.StatusOK, "POST /auth/session", "", `{"key": "`+b.as(auth.Agent)+`"}`).Header().Get("Set-Cookie"), ";")
+		var agent sync.WaitGroup
+		defer agent.Wait()
+		agent.Go(func() {
+			time.Sleep(3 * time.Second)
+			b.want(http.StatusOK, "DELETE /auth/session", "", "", "Cookie", cookie)
+			b.erased.Store(true)
+		})
+		b.want(http.StatusUnauthorized, ticketLine+"&wait=20000&since="+b.digest, "", "", "Cookie", cookie)
+	})
+}
+
+func TestEveryHeldTicketsRoomIsGlancedAtInTime(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const cores = 2
+		w := newWatches(nil, cores)
+		var mu sync.Mutex
+		var longest time.Duration
+		began, last := time.Now(), map[string]time.Duration{}
+		w.glance = func(_ context.Context, room string, _ []clock.Span) (*query.Glance, error) {
+			mu.Lock()
+			defer mu.Unlock()
+			longest, last[room] = max(longest, time.Since(began)-last[room]), time.Since(began)
+			return new(query.Glance), nil
+		}
+		for room := range mostHeld(cores) {
+			_, stop := w.follow(fmt.Sprint(room), clock.Span{})
+			defer stop()
+		}
+		time.Sleep(10 * time.Second)
+		mu.Lock()
+		defer mu.Unlock()
+		if len(last) < mostHeld(cores) || longest > 1500*time.Millisecond {
+			t.Errorf("%d rooms were glanced at, up to %s apart", len(last), longest)
+		}
+	})
+}
+
+// An owner gives out the same page for up to 4 s, so the time between two hearings must count from when that was gathered.
+func TestAHeldTicketIsHeardBeforeWhatItReadOfOtherRoomsIsFiveSecondsOld(t *testing.T) {
+	for _, age := range []time.Duration{time.Millisecond, 2900 * time.Millisecond, 4 * time.Second} {
+		h := heldTicket{waiting: waiting{since: "a digest"}, rest: longestRest}
+		h.last.Waiting = &verdict.Waiting{Until: 1, OthersAge: age.Milliseconds()}
+		if rest, prompted := h.restAfter(sight{}); !prompted || age+rest >= 5*time.Second {
+			t.Errorf("with votes that are %s old, the next hearing is due after %s: %t", age, rest, prompted)
+		}
+	}
 }
 
 func TestATicketWaitsBrieflyForWhatItsPersonHasGathered(t *testing.T) {

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"maps"
+	"math"
 	"sync"
 	"time"
 
@@ -18,13 +19,13 @@ import (
 const (
 	// A room is glanced at every glanceEvery, and a restForASpan later for each span that must be counted.
 	glanceEvery, restForASpan = 200 * time.Millisecond, time.Millisecond
-	// glancesPerCore, in a second, take about 2% of it. With more rooms than that serves, each is glanced at less often.
-	glancesPerCore = 100
+	// Glances are paced so that each room has one within glanceWithin, if every held ticket is on a room of its own. They then take a twelfth of the cores.
+	glanceWithin = 1250 * time.Millisecond
 	// heldPerCore tickets can all have their last hearing in the time that a shutdown allows.
 	heldPerCore, leastHeld = 512, 1024
 
-	// uncounted stands for the number of reports where a glance did not give it.
-	uncounted = -1
+	// unstamped stands for the stamp where a glance did not give it.
+	unstamped = math.MaxUint64
 )
 
 var errTooManyHeld = apierr.New(apierr.Overloaded, "this node holds too many tickets that wait; ask again without wait, or at another node")
@@ -32,17 +33,17 @@ var errTooManyHeld = apierr.New(apierr.Overloaded, "this node holds too many tic
 // sight is what a glance shows one ticket.
 type sight struct {
 	watermark int64
-	saved     int
+	stamp     uint64
 	// gone says that the room has been erased, or has expired.
 	gone bool
 }
 
-// sightOf returns a glance's sight for its nth span. If it has no such span, the reports are uncounted.
+// sightOf returns a glance's sight for its nth span. If it has no such span, it is unstamped.
 func sightOf(glance *query.Glance, nth int) sight {
-	if nth < 0 || nth >= len(glance.Reports) {
-		return sight{watermark: glance.Watermark, saved: uncounted}
+	if nth < 0 || nth >= len(glance.Stamps) {
+		return sight{watermark: glance.Watermark, stamp: unstamped}
 	}
-	return sight{watermark: glance.Watermark, saved: glance.Reports[nth]}
+	return sight{watermark: glance.Watermark, stamp: glance.Stamps[nth]}
 }
 
 // watches bounds the held tickets, and glances at each of their rooms for them all.
@@ -63,7 +64,7 @@ type watch struct {
 
 func newWatches(service *query.Service, cores int) *watches {
 	return &watches{
-		glance: service.Glance, pace: rate.NewLimiter(rate.Limit(glancesPerCore*cores), cores),
+		glance: service.Glance, pace: rate.NewLimiter(rate.Limit(float64(mostHeld(cores))/glanceWithin.Seconds()), cores),
 		held: roomShares{most: mostHeld(cores)}, rooms: map[string]*watch{},
 	}
 }
@@ -115,7 +116,7 @@ func (w *watches) run(ctx context.Context, room string, shared *watch) {
 		spans, places := distinct(followers)
 		glance, err := w.glanceInTime(ctx, room, spans)
 		for sights, span := range followers {
-			seen := sight{saved: uncounted, gone: apierr.Is(err, apierr.UnknownRoom)}
+			seen := sight{stamp: unstamped, gone: apierr.Is(err, apierr.UnknownRoom)}
 			if err == nil {
 				seen = sightOf(glance, places[span])
 			}
