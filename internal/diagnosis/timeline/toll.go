@@ -30,10 +30,15 @@ type TollQuestion struct {
 	Budget int64 `cbor:",omitempty"`
 	// Victims asks for those who lost time to the first fault, in place of all the totals.
 	Victims bool
+	// Page narrows the Victims to those in some of each lane's slots. Every session there that the first fault can have reached is then read.
+	Page *Page `cbor:",omitempty"`
 	// Unlisted asks for only what sessions lost while they listed no track, and the totals may then lack those who lost nothing.
 	// A lane of release 4.0.0 knows it by its old name.
 	Unlisted bool `cbor:"Reconnections,omitempty"`
 }
+
+// Page is the slots from First up to Next.
+type Page struct{ First, Next int }
 
 // Aired is a stream, and what its sender says of it.
 type Aired struct {
@@ -46,7 +51,7 @@ type Totals struct {
 	// Sessions reported in the span, and Affected of them lost time.
 	Sessions int `json:"sessions" cbor:"1,keyasint"`
 	Affected int `json:"affected_sessions" cbor:"2,keyasint"`
-	// WatchedMs is the time in which they took in any stream, and LostMs the part in which picture or speech was missing or broke up.
+	// WatchedMs is the time in which they took in any stream or could not connect, and LostMs the part in which picture or speech was missing or broke up.
 	WatchedMs int64 `json:"watched_ms" cbor:"3,keyasint"`
 	LostMs    int64 `json:"lost_ms" cbor:"4,keyasint"`
 }
@@ -70,6 +75,10 @@ type Toll struct {
 	ByFault []Totals
 	ByTag   map[string]*TagToll
 	Victims []Victim
+	// Unconnected answers a question on the Unlisted. It is in order of time.
+	Unconnected []Attempts `cbor:",omitempty"`
+	// Slots answers a question with a Page. It is how many the fullest lane has. People then has those of the page who watched or were hit.
+	Slots int `cbor:",omitempty"`
 }
 
 // TagToll is the totals of each value of a tag, unless there are too many.
@@ -87,13 +96,16 @@ type Victim struct {
 
 // Merge adds the toll of other lanes. It may keep parts of it.
 func (t *Toll) Merge(o *Toll) {
-	t.All, t.Estimated = t.All.Plus(o.All), t.Estimated || o.Estimated
+	t.All, t.Estimated, t.Slots = t.All.Plus(o.All), t.Estimated || o.Estimated, max(t.Slots, o.Slots)
 	if t.Hit == nil {
 		t.Hit = o.Hit
 	} else {
 		add(t.Hit, o.Hit)
 	}
 	t.People, t.Affected, t.Victims = append(t.People, o.People...), append(t.Affected, o.Affected...), append(t.Victims, o.Victims...)
+	for _, attempts := range o.Unconnected {
+		t.addAttempts(attempts)
+	}
 	for step := range o.WatchedMs {
 		t.WatchedMs[step] += o.WatchedMs[step]
 		t.LostMs[step] += o.LostMs[step]
@@ -139,6 +151,12 @@ func (t *TagToll) add(value string, totals Totals) {
 	if len(t.Values) > mostTagValues {
 		*t = TagToll{TooMany: true}
 	}
+}
+
+// Distinct counts the different ones among some hashes. It reorders them.
+func Distinct(hashes []uint64) int {
+	slices.Sort(hashes)
+	return len(slices.Compact(hashes))
 }
 
 // Loser is a person who lost time to a fault.

@@ -31,6 +31,7 @@ import (
 //   - An operator has given such logs, as those on standard output cannot be read back, or has said that they are lost.
 //
 // A node asks the others until then. That also tells one that was away, and the answers spread the settlement.
+// From cluster version 8 the shard's own log withholds it too, until its leader has found that no copy's node does.
 
 const (
 	lookEvery = 100 * time.Millisecond
@@ -85,14 +86,18 @@ type Mender struct {
 	// Spared and SetAside are membership.Host's.
 	Spared   func(shards []uint32, vouchedAt time.Time) bool
 	SetAside func() []string
+	// Reclaimed is fanout.Router's ExpectReclaimed.
+	Reclaimed func(ctx context.Context, shards []uint32) error
 	// Tell calls Vouches.Hear on a node.
 	Tell func(ctx context.Context, node string, v *Vouch) (*Progress, error)
 }
 
 // Vouches is a node's duty to mend what vouches may have undone. A file keeps it through a crash.
 type Vouches struct {
-	path   string
-	mender atomic.Pointer[Mender]
+	path string
+	// forgotten is set if the file could not be read, and stands for any vouch that it had.
+	forgotten *Vouch
+	mender    atomic.Pointer[Mender]
 	// withheld is read for every question and registration, so it takes no lock.
 	withheld atomic.Pointer[[]uint32]
 
@@ -111,8 +116,8 @@ func OpenVouches(path string) *Vouches {
 		err = cborenc.Unmarshal(stored, &v.duties)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		// It is damaged, or is the bare note of release 4.0.0. The other nodes say what must be withheld.
-		v.duties = []*duty{{Own: true, LostData: true}}
+		// It is damaged, or is the bare note of release 4.0.0. The shards' logs and the other nodes say what must be withheld.
+		v.duties, v.forgotten = []*duty{{Own: true, LostData: true}}, &Vouch{ID: rand.Uint64(), At: v.began.UnixMilli()}
 	}
 	v.publish()
 	return v
@@ -256,6 +261,12 @@ func (d *duty) weigh(answers []Progress, members int) (settled, needsLogs bool) 
 }
 
 func (v *Vouches) repeatOwnLog(ctx context.Context, m *Mender, owed []duty) error {
+	for _, d := range owed {
+		// No vouch may be settled while a home still lacks lanes that another shard holds.
+		if err := m.Reclaimed(ctx, d.Shards); err != nil {
+			return err
+		}
+	}
 	own, err := m.ownRecords()
 	if err != nil {
 		return err
@@ -277,6 +288,25 @@ func (v *Vouches) Withheld(shard uint32) error {
 		return errNeedsLogs
 	}
 	return errRepeating
+}
+
+// withheldShards lists those of the vouches that are open. An edge has no Vouches.
+func (v *Vouches) withheldShards() []uint32 {
+	if v == nil {
+		return nil
+	}
+	return *v.withheld.Load()
+}
+
+// Withholds answers the leader of a shard that a vouch holds, who asks before it lets the shard serve.
+// A node that may have forgotten that vouch takes it for one that gave data up.
+func (v *Vouches) Withholds(ctx context.Context, shard *uint32) (_ bool, err error) {
+	if v.forgotten != nil {
+		vouch := *v.forgotten
+		vouch.ID, vouch.Shards = vouch.ID+uint64(*shard), []uint32{*shard}
+		_, err = v.Hear(ctx, &vouch)
+	}
+	return v.Withheld(*shard) != nil, err
 }
 
 // Ready fails for a while after a vouch for this node has given data up, until the erasures are repeated.

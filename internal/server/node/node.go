@@ -170,6 +170,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	}
 	restored.Store(true)
 	n.logErasures(background, &config)
+	n.running.Go(func() { n.mendEras(background, host) })
 	n.running.Go(func() { n.tendArchive(background, host) })
 	n.running.Go(func() { n.expireSessions(background, host) })
 	n.running.Go(func() { n.settleSignOuts(background) })
@@ -212,6 +213,7 @@ func (n *Node) join(ctx, running context.Context, config Config) (err error) {
 	}
 	n.vouches = erasure.OpenVouches(filepath.Join(config.Dir, "vouched"))
 	server.Handle(methodHearVouch, rpc.Answer(n.vouches.Hear))
+	server.Handle(methodWithholds, rpc.Answer(n.vouches.Withholds))
 	server.Handle(methodOweSignOut, rpc.Answer(n.signOuts.keep))
 	n.board = waking.NewBoard(ownLanes{n})
 	n.board.Serve(server)
@@ -221,7 +223,7 @@ func (n *Node) join(ctx, running context.Context, config Config) (err error) {
 
 	hosting := membership.Config{
 		Dir: config.Dir, Server: server, Peers: n.Peers, Seeds: config.Peers, Shards: config.Shards, BeforeRestore: n.beforeRestore, BeforeJoin: config.beforeJoin,
-		Zone: config.Zone, DeadAfter: config.DeadAfter, Now: config.Now, Speed: config.Speed, CopyRate: config.CopyMiB << 20,
+		Zone: config.Zone, DeadAfter: config.DeadAfter, Now: config.Now, Speed: config.Speed, CopyRate: config.CopyMiB << 20, OldEdges: n.Watch.OldEdges,
 		FirstCommand: firstCommand, Flags: config.settings(), Describe: describeShard, BeforeVouch: n.beforeVouch(&config), BeforeProposal: n.holdRegistrations, NotReady: n.vouches.Ready,
 		Chores: map[string]func() error{"write its audit log": config.Audit.Failure, "finish a vouch": n.vouches.Failure},
 		Machines: machines{
