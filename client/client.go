@@ -60,6 +60,7 @@ type Stats struct {
 type Client struct {
 	options Options
 	targets []string
+	rota    outbox.Rota // used only by the goroutine that connects
 	now     func() instant
 	wake    chan struct{}
 	closing chan struct{} // hears of each call of Close
@@ -96,6 +97,7 @@ func start(options Options, now func() instant) (*Client, error) {
 		}
 		c.targets = append(c.targets, u.JoinPath(wire.Path).String())
 	}
+	c.rota = outbox.NewRota(len(c.targets))
 	ctx, stop := context.WithCancel(context.Background())
 	c.stop = stop
 	go c.run(ctx)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"strings"
 	"time"
@@ -47,8 +46,8 @@ func (c *Client) run(ctx context.Context) {
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: c.options.TLS.Clone(), DisableKeepAlives: true}
 	// fruitless counts the tries since the last ack that got no answer. One server's refusal says nothing of the way to the others.
 	fruitless := 0
-	for turn := rand.IntN(len(c.targets)); ; turn++ {
-		target := c.targets[turn%len(c.targets)]
+	for {
+		target := c.targets[c.rota.Turn()]
 		saved := c.Stats().Saved
 		err := c.connect(ctx, transport, target)
 		c.hangUp()
@@ -64,6 +63,7 @@ func (c *Client) run(ctx context.Context) {
 			}
 		}
 		if errors.Is(err, errTryTheSocket) {
+			c.rota.Leave(0, c.now().steady)
 			continue
 		}
 		if err == nil || ctx.Err() != nil || !c.pause(ctx, fmt.Errorf("%s: %w", target, err)) {
@@ -89,8 +89,12 @@ func (c *Client) pause(ctx context.Context, err error) bool {
 		err = errors.Join(err, c.renewToken(ctx))
 	}
 	fatal := r.action == wire.Stop && !renewable
+	least := r.retryAfter
+	if r.action != wire.Retry {
+		least = c.rota.Leave(r.retryAfter, c.now().steady)
+	}
 	c.mu.Lock()
-	wait := c.backoff.Fail(r.retryAfter)
+	wait := c.backoff.Fail(least)
 	if fatal {
 		err = fmt.Errorf("%w: %w", ErrRejected, err)
 		c.rejected = err

@@ -39,6 +39,9 @@ internal class Courier(
         private set
     private var turn = options.urls.indices.randomOrNull() ?: 0
 
+    /** When each address that has asked for a wait may be used again, in ms. */
+    private val freeAt = LongArray(options.urls.size) { Long.MIN_VALUE }
+
     /** Counts the failures in a row. Only an ack resets it, as a server that welcomes clients and saves nothing must not be hammered. */
     private var failures = 0
     private var stream: Stream? = null
@@ -73,14 +76,25 @@ internal class Courier(
         val fatal = refusal.action == Action.STOP && renewToken == null
         onProblem(Problem(refusal.code, "$url: ${refusal.reason}", fatal))
         if (fatal) return
-        if (refusal.action != Action.RETRY) turn = (turn + 1) % options.urls.size
+        val asked = refusal.waitMs.coerceIn(0, LONGEST_RETRY_AFTER_MS)
         val jitter = (0..BACKOFFS_MS[minOf(failures, BACKOFFS_MS.lastIndex)]).random()
-        val waitMs = refusal.waitMs.coerceIn(0, LONGEST_RETRY_AFTER_MS) + jitter
+        val waitMs = (if (refusal.action == Action.RETRY) asked else leave(asked)) + jitter
         failures++
         Loop.workers.execute {
             if (renewToken != null) renew(renewToken)
             Loop.after(waitMs, ::connect)
         }
+    }
+
+    /**
+     * Moves on to the next address that is free, or will be first, and returns how long to wait for it.
+     * A short wait holds for all, since they may be as overloaded. A long one keeps the client only from the address that asked for it.
+     */
+    private fun leave(askedMs: Long): Long {
+        val now = TimeUnit.NANOSECONDS.toMillis(System.nanoTime())
+        freeAt[turn] = now + askedMs
+        turn = (1..freeAt.size).map { (turn + it) % freeAt.size }.minBy { maxOf(freeAt[it], now) }
+        return maxOf(maxOf(freeAt[turn], now) - now, minOf(askedMs, BACKOFFS_MS.last()))
     }
 
     private fun renew(fetch: () -> String) {

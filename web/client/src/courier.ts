@@ -13,6 +13,8 @@ const LONGEST_RETRY_AFTER_MS = 300_000;
 /** A dead address costs the first. Once all have failed, the client's own link may be what is slow. */
 const DIAL_MS = 5000;
 const SLOW_DIAL_MS = 15_000;
+/** The most addresses whose WebSockets fail before a post is tried. More would outlast the lateness allowance. */
+const SOCKET_TRIES = 3;
 const RENEWAL_MS = 30_000;
 /** Browsers allow a page 64 KiB of keepalive requests in all, and the app may have its own. */
 const POST_BYTES = 48 << 10;
@@ -37,6 +39,8 @@ export interface Route {
 /** Gets an outbox to some server: it picks addresses, backs off and renews the token. */
 export class Courier {
   private turn: number;
+  /** When each address that has asked for a wait may be used again. */
+  private readonly freeAt: number[] = [];
   /** In a row. Only an ack resets it: a server that welcomes clients and saves nothing must not be hammered. */
   private failures = 0;
   private acks = 0;
@@ -59,7 +63,7 @@ export class Courier {
   }
 
   private get url(): string {
-    return this.route.urls[this.turn % this.route.urls.length] ?? "";
+    return this.route.urls[this.turn] ?? "";
   }
 
   /** Resolves when stopped, or when a server has rejected the session for good. */
@@ -72,8 +76,7 @@ export class Courier {
       this.route.onError(refusal.code, `${this.url}: ${refusal.reason}`, fatal);
       if (fatal) return;
       if (renewable) await this.renew();
-      if (refusal.action !== "retry") this.turn++;
-      await this.backOff(refusal.waitMs);
+      await this.backOff(refusal.action === "retry" ? refusal.waitMs : this.leave(refusal.waitMs));
     }
   }
 
@@ -115,11 +118,29 @@ export class Courier {
     return items.length > 0 && (await post(this.proven ?? this.url, this.route.token, items, true)).saved;
   }
 
+  /**
+   * Moves on to the next address that is free, or will be first, and returns how long to wait for it.
+   * A short wait holds for all, since they may be as overloaded. A long one keeps the client only from the address that asked for it.
+   */
+  private leave(waitMs: number): number {
+    const now = performance.now();
+    const count = this.route.urls.length;
+    const left = this.turn;
+    const waitFor = (turn: number) => Math.max((this.freeAt[turn] ?? 0) - now, 0);
+    this.freeAt[left] = now + Math.min(waitMs, LONGEST_RETRY_AFTER_MS);
+    for (let step = count; step > 0; step--) {
+      const next = (left + step) % count;
+      if (waitFor(next) <= waitFor(this.turn)) this.turn = next;
+    }
+    return Math.max(waitFor(this.turn), Math.min(waitMs, LONGEST_BACKOFF_MS));
+  }
+
   /** Uses the present address for as long as it works. There is no refusal if the courier was stopped meanwhile. */
   private async attempt(): Promise<Refusal | undefined> {
     const { url, route } = this;
     if (!TOKEN.test(route.token)) return { action: "stop", waitMs: 0, code: "unauthorized", reason: NO_TOKEN };
     const allFailed = this.failures >= route.urls.length;
+    const manyFailed = allFailed || this.failures >= SOCKET_TRIES;
     const began = performance.now();
     const acks = this.acks;
     let refusal: Refusal;
@@ -135,7 +156,7 @@ export class Courier {
     // A browser hides why a handshake failed, Retry-After included, and a proxy may open a socket and pass no frame.
     // A post finds out, or gets through instead.
     const fruitless = refusal.code === "network" && this.acks === acks;
-    if (fruitless && (allFailed || (!this.stream?.opened && performance.now() - began < DIAL_MS))) {
+    if (fruitless && (manyFailed || (!this.stream?.opened && performance.now() - began < DIAL_MS))) {
       refusal = (await this.postBacklog(url)) ?? refusal;
     }
     return this.stopped ? undefined : refusal;

@@ -163,6 +163,17 @@ test("it obeys Retry-After", async (t) => {
   await allSaved(world, session);
 });
 
+test("one address's long Retry-After keeps it from no other", async (t) => {
+  const world = new World(t);
+  t.mock.method(Math, "random", () => 0);
+  world.a.mood = "plain";
+  world.a.answerPost = () => new Response("maintenance", { status: 503, headers: { "Retry-After": "3600" } });
+  const session = world.start();
+  await world.pass(MINUTE);
+  assert.ok(world.a.dials.length === 1 && world.saved.size > 40);
+  await allSaved(world, session);
+});
+
 test("a post that is refused for a reused session id ends the session", async (t) => {
   const world = new World(t);
   world.a.mood = "plain";

@@ -15,3 +15,11 @@ for (const proxy of ["passes no frame", "closes it at the first frame"]) {
     assert.ok(world.saved.size > 200, `after 5 minutes: ${JSON.stringify(session.stats)}, and ${posts} posts`);
   });
 }
+
+test("with many addresses behind such a proxy, the first post comes within the lateness allowance", async (t) => {
+  const world = new World(t);
+  t.mock.method(WebSocket.prototype, "send", () => undefined);
+  world.start({ urls: Array.from({ length: 16 }, (_, i) => `https://a.test/${i}`) });
+  await world.pass(75_000);
+  assert.ok(world.saved.size > 30);
+});

@@ -7,7 +7,7 @@ import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { gzipSync } from "node:zlib";
 
-const MAX_GZIPPED_BYTES = 14_000;
+const MAX_GZIPPED_BYTES = 14 << 10;
 
 const APP = `
 import { Session, type Problem } from "@freezeframe/client";

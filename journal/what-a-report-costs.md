@@ -1,0 +1,35 @@
+# What a report costs
+
+## The problem
+
+A report's bytes say little of what it takes. One that is [alone in its half minute](bugs/scattered-times-fill-memory.md) opens a page of votes, a sheet of marks and notes of trouble, which came to 2.5 to 3.8 kB in the property test. Windows and names had each been charged for after an earlier bug of this kind.
+
+## Options
+
+| option | why not, or why |
+| --- | --- |
+| refuse reports from far-off times | A clock can be a year off, and such reports are promised to be kept |
+| refuse in `Apply` by what the book has really opened | That depends on when each copy has sealed, so copies would differ |
+| tell the gateway the real cost with each outcome | 2 MiB of such reports, which take 300 MB, are under way before the first outcome |
+| drop at once the notes that the next pruning would drop | Each note takes a serial number. Copies of two releases would part for good |
+| **count the real growth in the shard, and bound it for each session at the gateway** | Chosen |
+
+## The two parts
+
+**The shard** counts each page, sheet, note and relay that its book opens as unsealed memory. So a seal comes early, a leader admits no more, and a copy rests, whoever sent the reports and whichever release logged them. This changes no state, so it needs no cluster version. By itself it would let one session get others refused.
+
+**The gateway** gives each session a rate of pages. It remembers the 64 around the last report, so retries and disorder are free, and a page with no neighbour costs eight. The rate is set so that reports which adjoin meet the limit on bytes first. A stream's run is cut at 64 pages, or one message could overdraw the burst by 10,000.
+
+A seeded test draws odd habits, passes them through a gateway, and weighs a shard's heap. The heap must stay within four times what the shard has counted, and one session's burst within 24 MiB.
+
+## A wrong guess
+
+A log of 5.0.0 with such reports replayed within its memory, and the nodes were killed all the same. The pass that follows an upgrade read the whole lane into a fresh book, which took 690 MB.
+
+## Cost
+
+The gateway works out each report's corrected time once more. That was not measured by itself. A background tab can deliver about a day of reports at once, where it could deliver a month.
+
+## What is left
+
+The two parts were not tried one without the other. Many sessions that all scatter still slow their shard, as any flood does. Notes of trouble on past times stay until they have been judged.
