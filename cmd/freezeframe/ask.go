@@ -143,7 +143,7 @@ func printOtherTimes(out io.Writer, others *verdict.OtherTimes) {
 func explain(refused *apierr.Error) error {
 	lines := []string{printable(refused.Message)}
 	for _, person := range append(refused.Candidates, refused.Suggestions...) {
-		lines = append(lines, printable(fmt.Sprintf("  --participant %q  %s%s", person.Participant, person.Name, lastSeen(person))))
+		lines = append(lines, printable(fmt.Sprintf("  --participant %q  %s", person.Participant, strings.TrimPrefix(person.Name+lastSeen(person), ", "))))
 	}
 	if len(refused.Choices) > 0 {
 		lines = append(lines, "Each of these lines is a ticket to ask:")

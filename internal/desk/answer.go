@@ -3,6 +3,7 @@ package desk
 import (
 	"context"
 	"errors"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -54,7 +55,7 @@ func (d *Desk) ask(ctx context.Context, e *entry, ticket grievance) (answer, err
 		return answer{silent: true, final: true}, nil
 	}
 	a := answer{untimed: untimed, asked: apiclient.Ticket{Text: asMail(ticket.Ticket), Zone: ticket.Zone, At: ticket.written.UnixMilli(), Participant: ticket.Participant}}
-	if _, err := timezone.Load(ticket.Zone); err != nil {
+	if !knowsZone(ticket.Ticket) {
 		a.asked.Zone = d.Zone
 	}
 	if err := d.questions.Acquire(ctx, 1); err != nil {
@@ -83,6 +84,13 @@ func (d *Desk) ask(ctx context.Context, e *entry, ticket grievance) (answer, err
 	return a, nil
 }
 
+var bareOffset = regexp.MustCompile(`^[+-]\d`)
+
+func knowsZone(t Ticket) bool {
+	_, err := timezone.Load(t.Zone)
+	return err == nil
+}
+
 // asMail returns a ticket in the form that the cluster reads best, cut to its limit. The newest words of a thread come first.
 func asMail(t Ticket) string {
 	var mail strings.Builder
@@ -95,10 +103,14 @@ func asMail(t Ticket) string {
 	if t.Participant == "" {
 		header("From", t.Name)
 	}
-	if t.Zone == "" {
+	if !knowsZone(t) {
 		header(ticketparse.LocationHeader, t.Place)
 	}
 	header("Subject", t.Subject)
+	// The cluster reads "GMT+2" in a text, and asks back on a zone that it does not know either.
+	if !knowsZone(t) {
+		header("Time zone", bareOffset.ReplaceAllString(t.Zone, "UTC$0"))
+	}
 	text := strings.TrimSpace(mail.String() + "\n" + t.Body)
 	return strings.ToValidUTF8(text[:min(len(text), ticketparse.MaxBytes)], "")
 }

@@ -26,8 +26,8 @@ func (a answer) reference(ticket string) string {
 	finding := []any{ticket}
 	if v := a.verdict; v != nil {
 		finding = append(finding, v.Side, v.Cause, v.Culprit, v.Reading.Room, v.Reading.Participant, v.Reading.From)
-		// When a stay ended can become known later, and is no news.
-		if !a.untimed {
+		// A span is cut at the writing if an episode follows, and at the end of a stay once that is known. Neither is news.
+		if !a.untimed && v.Reading.To < a.asked.At {
 			finding = append(finding, v.Reading.To)
 		}
 		if v.Side == verdict.Inconclusive {

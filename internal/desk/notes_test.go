@@ -42,7 +42,7 @@ func TestWhatTheClusterIsToldOfTheRequester(t *testing.T) {
 		want   apiclient.Ticket
 	}{
 		"no external id":           {"zendesk", desktest.Customer{Name: "Anna\nDate: 1 Jan", Zone: "Tokyo"}, apiclient.Ticket{Text: "From: Anna Date: 1 Jan\n\nIt froze.", Zone: "Tokyo"}},
-		"a zone that is none":      {"zendesk", desktest.Customer{ExternalID: "u-1", Zone: "Mars"}, apiclient.Ticket{Text: "It froze.", Zone: "Europe/Berlin", Participant: "u-1"}},
+		"a zone that is none":      {"zendesk", desktest.Customer{ExternalID: "u-1", Zone: "Mars"}, apiclient.Ticket{Text: "Time zone: Mars\n\nIt froze.", Zone: "Europe/Berlin", Participant: "u-1"}},
 		"a lead's made-up id":      {"intercom", desktest.Customer{ExternalID: "8a88a590", Lead: true}, apiclient.Ticket{Text: "It froze.", Zone: "Europe/Berlin"}},
 		"a country but no zone":    {"intercom", desktest.Customer{ExternalID: "u-1", Country: "Japan"}, apiclient.Ticket{Text: "X-Location: Country: Japan\n\nIt froze.", Zone: "Europe/Berlin", Participant: "u-1"}},
 		"a zone beats the country": {"intercom", desktest.Customer{ExternalID: "u-1", Country: "Japan", Zone: "UTC"}, apiclient.Ticket{Text: "It froze.", Zone: "UTC", Participant: "u-1"}},

@@ -95,7 +95,9 @@ var (
 	ofOtherThings = whole(
 		mishaps+"(?: "+beforeObject+")* "+otherThings+"(?: "+afterSubject+")*",
 		otherThings+"(?: "+afterSubject+")* "+mishaps,
-		media+" "+otherThings)
+		media+" "+otherThings,
+		// These are no media: the page of some business, a call on the phone, and the French for signing in.
+		"(?:"+otherThings+"|log ?in|sign.?in) screen", "call (?:me|us)", "connexion.*mot de passe")
 	// aboutAMeeting is a word of business that only describes a meeting: "the paid webinar", "the class on tax".
 	aboutAMeeting = whole(affairs+" "+meetings, meetings+" (?:on|about) "+affairs)
 	// purchase is what was paid for, which need not be what failed: "my payment for the video course failed".

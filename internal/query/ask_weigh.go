@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/query/ticketparse"
 )
@@ -16,7 +17,9 @@ const readingsAtOnce = 8
 
 // trial is one reading, judged as an exact question.
 type trial struct {
+	// subject is the reading's, unless that had to be cut where the ticket was written.
 	*subject
+	asked   *subject
 	verdict *verdict.Verdict
 	err     error
 }
@@ -38,7 +41,7 @@ func (d *Service) weigh(ctx context.Context, q *inquiry, readings *ticketparse.R
 	if err != nil {
 		return nil, err
 	}
-	t := w.trials[slices.IndexFunc(w.trials, func(t *trial) bool { return t.isOf(read) })]
+	t := w.trials[slices.IndexFunc(w.trials, func(t *trial) bool { return t.asked.isOf(read) })]
 	if t.err == nil {
 		t.verdict.Reading.OtherTimes = d.otherTimes(ctx, q, t.subject, readings)
 	}
@@ -73,13 +76,21 @@ func (d *Service) try(ctx context.Context, q *inquiry, readings []ticketparse.Re
 			return nil, err
 		}
 		trials[i] = &trial{subject: &subject{room: room, id: r.Room, participant: r.Person.Participant, span: r.Span.Span, zone: r.Zone}}
+		trials[i].asked = trials[i].subject
 		if begun := slices.IndexFunc(q.begun, func(s *subject) bool { return s.isOf(r) }); begun >= 0 {
 			trials[i].guessed = q.begun[begun].guessed
 		}
 	}
+	written := q.times.WrittenBy()
 	hear := func(t *trial) error {
 		t.err = checkSpan(t.span, MaxSpan)
 		if t.err == nil {
+			t.verdict, t.err = d.judge(ctx, t.subject, opt)
+		}
+		// A span may reach past the writing, but a ticket is never about an episode that began after it.
+		isLater := func(e apierr.Episode) bool { return e.Start >= written }
+		if t.span.From < written && written < t.span.To && slices.ContainsFunc(findingOf(t.verdict).Episodes, isLater) {
+			t.subject = &subject{room: t.room, id: t.id, participant: t.participant, span: clock.Span{From: t.span.From, To: written}, zone: t.zone}
 			t.verdict, t.err = d.judge(ctx, t.subject, opt)
 		}
 		if apierr.Is(t.err, apierr.Expired) || apierr.Is(t.err, apierr.TooLarge) || apierr.Is(t.err, apierr.Invalid) {

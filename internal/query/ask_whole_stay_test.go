@@ -56,7 +56,7 @@ func TestATicketOnEverybodyIsToldOfTheRoomsWorstSharedEpisode(t *testing.T) {
 }
 
 // Her own picture stops at 25 s, she writes at 40 s, and the host's uplink fails at 60 s.
-func TestAComplaintWithNoTimeEndsWhereItWasWritten(t *testing.T) {
+func TestATicketIsNotBlamedOnAFaultThatCameAfterIt(t *testing.T) {
 	rooms := talk{edit: func(who string, second int64, line *recording.Line) bool {
 		line.Report.Last = 0
 		if who != "Hal" && second >= 60 && second < 80 {
@@ -70,5 +70,8 @@ func TestAComplaintWithNoTimeEndsWhereItWasWritten(t *testing.T) {
 		if err != nil || v.Culprit != "u-Anna" || v.Reading.To != at(41) {
 			t.Errorf("asked after %d s: got %+v and %v", askedAfter, v, err)
 		}
+	}
+	if v, err := rooms.Service().Ask(t.Context(), "Anna, room 1, it froze at 20:12", "UTC", query.Options{At: at(40)}); err != nil || v.Culprit != "u-Anna" {
+		t.Errorf("with a time: got %+v and %v", v, err)
 	}
 }

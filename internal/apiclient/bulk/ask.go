@@ -174,7 +174,11 @@ func endOfDay(day time.Time, t apiclient.Ticket, now time.Time) (time.Time, erro
 	if words := parsed.CountsBack(); words != "" {
 		return day, fmt.Errorf("%s has %w for %q to count from", day.Format(time.DateOnly), errNoClock, words)
 	}
-	end := time.Date(day.Year(), day.Month(), day.Day(), 23, 59, 59, 0, zone)
+	end := time.Date(day.Year(), day.Month(), day.Day(), 23, 59, 59, 0, day.Location())
+	// The desk's day has parts of two of the customer's, if their clocks differ.
+	if words := parsed.CountsDays(); words != "" && end.In(zone).Format(time.TimeOnly) != end.Format(time.TimeOnly) {
+		return day, fmt.Errorf("%s has %w, so in %s it may be either of two days for %q to count from", day.Format(time.DateOnly), errNoClock, zone, words)
+	}
 	if !now.IsZero() && now.Before(end) {
 		return now, nil
 	}

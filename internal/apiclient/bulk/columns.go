@@ -116,7 +116,8 @@ func (c columns) of(r *row, field string) string {
 func (c columns) writer(r *row) string {
 	name := c.of(r, "name")
 	has := func(part string) bool {
-		return noValue.MatchString(part) || strings.Contains(" "+strings.ToLower(strings.ReplaceAll(name, ",", " "))+" ", " "+strings.ToLower(part)+" ")
+		// Na is a name, and to leave it out would make the rest somebody else's.
+		return noValue.MatchString(part) && !strings.EqualFold(part, "na") || strings.Contains(" "+strings.ToLower(strings.ReplaceAll(name, ",", " "))+" ", " "+strings.ToLower(part)+" ")
 	}
 	if first := c.of(r, "firstname"); !has(first) {
 		name = first + " " + name

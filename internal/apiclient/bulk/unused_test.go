@@ -38,7 +38,7 @@ func TestASheetsDatesAndZonesAreUsedOrAskedAbout(t *testing.T) {
 		{sheet: file("day-and-month-swapped"), want: "--dates mdy"},
 		{sheet: file("day-and-month-swapped"), dates: MonthFirst, want: "Jan 3 08:12 Europe/Berlin|Jan 2 19:40 Europe/Berlin|Dec 31 22:50"},
 		{sheet: file("date-with-zero-clock"), want: "Jan 3 22:59 Europe/Berlin|Jan 2 22:59 Europe/Berlin"},
-		{sheet: "text,created,tz\na,2027-01-03,\nb,46390,Eastern Time (US & Canada)\nc,2027-01-05,\n", want: "Jan 3 22:59 Europe/Berlin|Jan 4 04:59 Eastern Time (US & Canada)|Jan 5 12:00"},
+		{sheet: "text,created,tz\na,2027-01-03,\nb,46390,Eastern Time (US & Canada)\nc,2027-01-05,\n", want: "Jan 3 22:59 Europe/Berlin|Jan 3 22:59 Eastern Time (US & Canada)|Jan 5 12:00"},
 		{sheet: "text,created\nTom froze 5 minutes ago,2027-01-03\n", want: `2027-01-03 has no time of day for "5 minutes ago" to count from`},
 		{sheet: "text,created\na,2027-01-06\n", want: "lies in the future"},
 		{sheet: "text,created,tz\na,2027-01-03 09:12,(GMT-05:00) Eastern Time (US & Canada)\n", want: "Jan 3 08:12 (GMT-05:00) Eastern"},

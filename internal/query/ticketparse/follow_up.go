@@ -22,7 +22,7 @@ func (l *listing) followUp() (f followUp) {
 	if !slices.ContainsFunc(l.newer, (*message).mayTellOfMore) {
 		return f
 	}
-	between := clock.Span{To: endOfWriting(l.followedUp)}
+	between := clock.Span{To: l.WrittenBy()}
 	if l.sent != nil {
 		between.From = l.written.UnixMilli()
 	}

@@ -179,6 +179,15 @@ func (t *Ticket) CountsBack() string {
 	return ""
 }
 
+// CountsDays returns words such as "yesterday" that need the date on which the ticket was written, or "".
+func (t *Ticket) CountsDays() string {
+	m := t.When.source
+	if i := slices.IndexFunc(m.days, (*day).counted); i >= 0 && t.When.sent == nil && !slices.ContainsFunc(m.days, (*day).isDate) {
+		return m.quote(m.days[i].extent)
+	}
+	return ""
+}
+
 // InRoom returns the ticket as it reads if the room is known, whatever rooms it names.
 func (t *Ticket) InRoom(room string) *Ticket {
 	r := t.Anywhere

@@ -69,6 +69,9 @@ func (w *When) At(written, now time.Time, load func(Zone) (*time.Location, error
 		t.zones[z] = zone
 	}
 	t.followedUp, t.written = t.sentAt(w.newestSent), t.sentAt(w.sent)
+	if len(w.newer) == 0 {
+		t.followedUp = t.written
+	}
 	return t, nil
 }
 
@@ -99,6 +102,9 @@ func endOfWriting(written time.Time) int64 {
 	}
 	return (written.Unix() + 1) * 1000
 }
+
+// WrittenBy returns the first second of which the ticket's newest message cannot tell.
+func (t *Times) WrittenBy() int64 { return endOfWriting(t.followedUp) }
 
 // afterWriting reports whether a time had not come when the ticket was written.
 func (t *Times) afterWriting(at int64) bool {
@@ -172,7 +178,7 @@ func (t *Times) OfEarlierDay() bool {
 // Within returns a span outside which the ticket can mean nothing, going back no further than so many days if it names none.
 func (t *Times) Within(days int) (within clock.Span) {
 	if len(t.newer) > 0 {
-		defer func() { within.To = max(within.To, endOfWriting(t.followedUp)) }()
+		defer func() { within.To = max(within.To, t.WrittenBy()) }()
 	}
 	all := clock.Span{From: t.written.UnixMilli() - int64(days)*oneDay, To: t.written.UnixMilli() + fastClock}
 	options := t.options
