@@ -125,7 +125,7 @@ func (c columns) writer(r *row) string {
 	if last := c.of(r, "surname"); !has(last) {
 		name += " " + last
 	}
-	return strings.TrimSpace(name)
+	return strings.Join(strings.Fields(name), " ")
 }
 
 // Reading says which column is read as what.

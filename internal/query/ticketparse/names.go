@@ -171,11 +171,12 @@ func (m *message) phrases() (found []phrase, v voice) {
 		p.tells = p.tells && (m.next(e.end).key != "had" || m.next(e.end+1).key != "to")
 		p.afterWriter = p.afterWriter || m.speaksOfWriter(e)
 		p.borrowed = i >= pasted || byOthers(i, p.standing) || m.creditsSaying(i) || m.standsApart(e, p.standing) || speakers[m.tokens[i].text] && p.standing > introduced
-		p.borrowed = p.borrowed || (p.standing == signed || p.standing == trailing || p.standing == alone && v.firstPerson) && i >= end && m.mayBeReader(e)
+		closes := i >= end && (p.standing == signed || p.standing == trailing || p.standing == alone && v.firstPerson)
+		p.borrowed = p.borrowed || closes && m.mayBeReader(e)
 		p.addressed = p.standing == bystander && i < end && scene.addressed(scene.around(e))
 		inText := p.standing >= inProse && !signs && !m.tokens[i].signature
 		p.besideWriter = scene.struck && inText && (scene.clears(e) || m.clauseHas(e.end, suffers) && !scene.isQuoted(e))
-		p.denied, p.heads = m.prev(i).key == "not", i == 0 && m.token(e.end).used && m.token(e.end).is(roomLabel) && m.token(m.clauseAt(e.end).end).pause == comma && m.bare(m.clauseAt(e.end))
+		p.denied, p.heads = m.prev(i).key == "not", i == 0 && m.isRoomField(e.end)
 		p.prose = capitals && small(m.tokens[i].text) && !p.address && !hasDigit(m.tokens[i].text)
 		// "I got a spinning circle" is not signed.
 		if p.standing == trailing && p.prose && m.tokens[i].pause == space {
@@ -202,6 +203,12 @@ func (m *message) phrases() (found []phrase, v voice) {
 		found, i, signs = append(found, p), e.end-1, signs || p.standing == signed || p.standing == trailing
 	}
 	return found, v
+}
+
+// isRoomField reports whether the clause from token i is only a room, and a comma ends it.
+func (m *message) isRoomField(i int) bool {
+	c := m.clauseAt(i)
+	return m.token(i).used && m.token(i).is(roomLabel) && m.bare(c) && m.token(c.end).pause == comma
 }
 
 // inFirstPerson reports whether the writer speaks of themselves at token i.
@@ -266,7 +273,8 @@ func (m *message) standingOf(e extent, told, end int, v voice) standing {
 	closes := !owns && (follows.text == "" || follows.used || follows.is(footer, roomLabel) || follows.is(at, in, on) && m.token(e.end+1).used || isNumber(follows.text))
 	proper := !small(t.text) || hasDigit(t.text) || closes || !m.cased && e.end > e.first+1 && lead.is(intro)
 	// How the clause goes on tells "Priya says it froze" from "Priya says hers was fine" and "Priya lost it too".
-	excused := m.clauseHas(e.end, too) && follows.text != "" || m.clauseHas(e.end, aside) && !m.clauseHas(e.end, trouble) && follows.is(says, reports) && !(follows.is(fails) && m.failsToJoin(e.end+1))
+	troubled := m.clauseHas(e.end, trouble) || follows.is(fails) && m.failsToJoin(e.end+1)
+	excused := m.clauseHas(e.end, too) && follows.text != "" || m.clauseHas(e.end, aside) && !troubled && follows.is(says, reports)
 	contacted := lead.is(contact) && !owns
 	full, complete := e.end > e.first+1, closes || follows.is(again)
 	// "My name is" always introduces. Words as short as "I'm" do so only before the trouble is told, and if the phrase ends with the name or says where from.
