@@ -13,7 +13,6 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/fault"
 	"example.com/freezeframe/internal/diagnosis/incident"
-	"example.com/freezeframe/internal/diagnosis/rules"
 	"example.com/freezeframe/internal/diagnosis/timeline"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
@@ -160,7 +159,11 @@ func (l *listing) in(ctx context.Context, room string) (none AffectedRoom, _ err
 	if err != nil {
 		return none, err
 	}
-	q := &timeline.TollQuestion{Span: span, Faults: withRivals(l.of, l.blamed, &found), Victims: true}
+	faults, err := l.withRivals(searching, room, &found)
+	if err != nil {
+		return none, err
+	}
+	q := &timeline.TollQuestion{Span: span, Faults: faults, Victims: true}
 	if err := v.completeToll(s, q); err != nil {
 		return none, err
 	}
@@ -205,45 +208,4 @@ func (v *visit) victims(q *timeline.TollQuestion, slotsInPage int) (*timeline.To
 		})
 	}
 	return all, pages.Wait()
-}
-
-// withRivals returns an incident's fault, and then those of a room's that compete with it. The room's others are the incident itself, and say whom it reached there.
-func withRivals(i *incident.Incident, blamed fault.Fault, found *rules.Faults) []fault.Fault {
-	faults := []fault.Fault{blamed}
-	for _, t := range slices.Concat(found.Shared, found.Private) {
-		own := &faults[0]
-		switch blame, is := suspectOf(&t, i); {
-		case !is && t.Side == verdict.Inconclusive && i.Tag != "":
-			// A room alone often cannot tell a cohort's fault, and a member's verdict then names the cohort.
-		case !is:
-			faults = append(faults, t.Fault)
-		case blame.Side == verdict.Viewer:
-			// What a member lost says nothing of their neighbours.
-			for _, claim := range t.Fault.Claims {
-				if claim.Alone && t.Tags[claim.Participant].Get(i.Tag) == i.Value {
-					own.Claims = append(own.Claims, claim)
-				}
-			}
-		default:
-			own.Senders, own.Feeds = slices.Concat(own.Senders, t.Fault.Senders), slices.Concat(own.Feeds, t.Fault.Feeds)
-			own.Claims = slices.Concat(own.Claims, t.Fault.Claims)
-		}
-	}
-	return faults
-}
-
-// suspectOf returns the culprit or suspect by which a testimony is about an incident: the incident's own, or the part of a member that a cohort's fault hits.
-func suspectOf(t *rules.Testimony, i *incident.Incident) (_ verdict.Blame, is bool) {
-	for _, b := range append([]verdict.Blame{t.Blame}, t.Suspects...) {
-		if i.Tag == "" {
-			is = b.Side == i.Side && b.Culprit == i.Culprit
-		} else {
-			ofItsKind := b.Cause == i.Cause || i.Cause == "" && b.Cause != verdict.Device || b.Side == verdict.Viewer && t.Side == verdict.Inconclusive
-			is = b.Side != verdict.Relay && ofItsKind && t.Tags[b.Culprit].Get(i.Tag) == i.Value
-		}
-		if is {
-			return b, true
-		}
-	}
-	return verdict.Blame{}, false
 }

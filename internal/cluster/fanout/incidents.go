@@ -137,6 +137,16 @@ func (r *Router) VotesOf(ctx context.Context, id uint32, note votes.Change) ([]i
 	return readShard[[]incident.Change](ctx, r, id, votesOfMethod, note)
 }
 
+// IncidentsDuring returns a subject's stored incidents around a case's slice.
+func (r *Router) IncidentsDuring(ctx context.Context, c incident.Case) ([]incident.Incident, error) {
+	home, err := r.ShardOfIncidents(ctx, c.Subject)
+	if err != nil {
+		return nil, err
+	}
+	// A shard with no majority stores no further judgement, and must not keep the rooms of other shards from their verdicts.
+	return readAnyCopy[[]incident.Incident](ctx, r, home, incidentsDuringMethod, c)
+}
+
 // IncidentsAt returns a subject's incidents around the start of a span.
 func (r *Router) IncidentsAt(ctx context.Context, subject incident.Subject, span clock.Span) ([]incident.Incident, error) {
 	c := incident.Case{Subject: subject, Slice: span.From / incident.SliceMs}
@@ -146,12 +156,7 @@ func (r *Router) IncidentsAt(ctx context.Context, subject incident.Subject, span
 	looked := r.links.looking.DoChan(fmt.Sprintf("%#v", c), func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), linkWait+r.trips(4))
 		defer cancel()
-		home, err := r.ShardOfIncidents(ctx, subject)
-		if err != nil {
-			return nil, err
-		}
-		// A shard with no majority stores no further judgement, and must not keep the rooms of other shards from their verdicts.
-		found, err := readAnyCopy[[]incident.Incident](ctx, r, home, incidentsDuringMethod, c)
+		found, err := r.IncidentsDuring(ctx, c)
 		if err == nil {
 			r.links.recent.Add(c, link{time.Now(), found})
 		}

@@ -11,6 +11,7 @@ import (
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/cluster/shard/incidentstore"
 	"example.com/freezeframe/internal/diagnosis/incident"
+	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lib/bubble"
 	"example.com/freezeframe/internal/lib/sleep"
 	"example.com/freezeframe/internal/query"
@@ -88,4 +89,31 @@ func TestRoomsThatAreCostlyInEverySliceKeepNoOtherRoomWaiting(t *testing.T) {
 			t.Error("the honest room is not judged in two rounds")
 		}
 	})
+}
+
+// An erasure has a relay's old cases judged again.
+func TestAnIncidentThatWasStoredBeforeIsNotCountedAgain(t *testing.T) {
+	found := []incident.Incident{{ID: "1", Blame: verdict.Blame{Side: verdict.Relay, Culprit: "fra"}, Start: 1000, End: 9000}}
+	for stored, want := range []int{1, 0} {
+		bubble.Test(t, func(t *testing.T) {
+			m := &monitor{series: newSeries(), Config: Config{
+				Cluster: oneShard{},
+				Judge: func(context.Context, incident.Case, bool) (query.Judgement, error) {
+					return query.Judgement{Closed: true, Incidents: found}, nil
+				},
+				Stored: func(context.Context, incident.Case) ([]incident.Incident, error) { return found[:stored], nil },
+			}}
+			defer m.series.close()
+			m.series.relays["fra"] = new(relaySeries)
+			d := newDocket(m)
+			pulse := &shard.Pulse{Suspects: []incidentstore.Suspect{{Case: incident.Case{Subject: incident.Subject{Relay: "fra"}}, Overdue: true}}}
+			for range 2 {
+				d.step(t.Context(), []*shard.Pulse{pulse}, nil, make([]command.Review, 1))
+				m.running.Wait()
+			}
+			if got := int(m.series.relays["fra"].incidents); got != want {
+				t.Errorf("with %d stored, %d are counted", stored, got)
+			}
+		})
+	}
 }

@@ -80,10 +80,11 @@ func (s *series) show(relays map[string][]relayvote.Result, open map[string]bool
 	shownRelays.Store(&values)
 }
 
-// count counts the incidents that a case did not have before.
+// count counts the incidents that a case did not have before. An alert pages on any rise.
 func (s *series) count(before, now *result) {
+	had := slices.Concat(now.known, cmp.Or(before, new(result)).Incidents)
 	for _, i := range now.Incidents {
-		known := slices.ContainsFunc(cmp.Or(before, new(result)).Incidents, func(old incident.Incident) bool { return old.ID == i.ID })
+		known := slices.ContainsFunc(had, func(old incident.Incident) bool { return old.ID == i.ID })
 		if relay := s.relays[i.Culprit]; relay != nil && !known && i.Side == verdict.Relay {
 			relay.incidents++
 		}

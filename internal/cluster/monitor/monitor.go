@@ -63,6 +63,8 @@ type Config struct {
 	Judge   Judge
 	// Estimate, if set, is a cheaper Judge for a case that stays provisional. See query.Service.EstimateCase.
 	Estimate Judge
+	// Stored, if set, returns the incidents that a case's shard has. An earlier monitor may have found them, or this one long ago.
+	Stored func(ctx context.Context, c incident.Case) ([]incident.Incident, error)
 	// Regions, if set, lets the monitor allow for distance.
 	Regions Regions
 	// VotesOf, if set, returns the evidence on relays that a shard's erased lane was part of.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/cluster/shard/incidentstore"
 	"example.com/freezeframe/internal/diagnosis/incident"
@@ -14,6 +15,9 @@ import (
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/storage/history"
 )
+
+// marksRevisedFrom is the cluster version from which a final incident is revised whenever a new judgement changes it.
+const marksRevisedFrom = placement.VersionOfRelease6
 
 // This file joins the shard to package incidentstore, which says how incidents come about.
 
@@ -44,7 +48,7 @@ func (s *Shard) review(c *command.Review) (command.Result, error) {
 	if s.putsOffReviews() {
 		return refused(apierr.Overloaded, "a backup is starting")
 	}
-	return command.Result{}, s.incidents.Review(c)
+	return command.Result{}, s.incidents.Review(c, !s.replaysBefore(marksRevisedFrom))
 }
 
 // Incidents returns the first page of those that the shard keeps.

@@ -74,6 +74,28 @@ func Replace(before []Record, judged []Incident, audience Audience) (records []R
 	return records, events
 }
 
+// MarkRevised returns a judgement in which each incident is revised that differs from what was final of its fault.
+// A judgement knows only of late evidence, and not that other rules have judged the same reports before.
+func MarkRevised(before []Record, judged []Incident) []Incident {
+	marked := slices.Clone(judged)
+	for n := range marked {
+		i := &marked[n]
+		revises := func(old Record) bool {
+			sameFault := old.ID == i.ID || old.blamesSame(i) && old.Span().Overlaps(i.Span())
+			return sameFault && (old.Status == verdict.Revised || old.Status == verdict.Final && !old.findsSame(i))
+		}
+		if slices.ContainsFunc(before, revises) {
+			i.Status = verdict.Revised
+		}
+	}
+	return marked
+}
+
+// findsSame reports whether two incidents have the same blame, times and counts. Their words may differ.
+func (i *Incident) findsSame(o *Incident) bool {
+	return i.Blame == o.Blame && i.Span() == o.Span() && [...]int{i.Rooms, i.Affected, i.Compared} == [...]int{o.Rooms, o.Affected, o.Compared}
+}
+
 // Resumed returns the events for announced incidents that had ended, and now end a lull or more later. Reports that were only slow do that.
 func Resumed(before []Record, judged []Incident) (events []Event) {
 	for _, i := range judged {

@@ -18,3 +18,27 @@ func TestAFinalIncidentIsNeverProvisionalAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestAFinalIncidentThatOtherRulesChangeIsRevised(t *testing.T) {
+	blame := verdict.Blame{Side: verdict.Relay, Culprit: "fra"}
+	first := Incident{ID: "1", Blame: blame, Start: 1000, End: 9000, Affected: 7, Status: verdict.Final}
+	for name, c := range map[string]struct {
+		change func(*Incident)
+		want   verdict.Status
+	}{
+		"nothing":           {func(*Incident) {}, verdict.Final},
+		"its words":         {func(i *Incident) { i.Sentence = "Other words." }, verdict.Final},
+		"its end":           {func(i *Incident) { i.End = 12_000 }, verdict.Revised},
+		"its count":         {func(i *Incident) { i.Affected++ }, verdict.Revised},
+		"its start, and id": {func(i *Incident) { i.ID, i.Start = "2", 6000 }, verdict.Revised},
+		"another fault":     {func(i *Incident) { i.ID, i.Start, i.End = "5", 20_000, 25_000 }, verdict.Final},
+	} {
+		records, again := []Record{{Incident: first}}, first
+		c.change(&again)
+		for range 2 { // and it stays so
+			if records, _ = Replace(records, MarkRevised(records, []Incident{again}), Audience{}); records[0].Status != c.want {
+				t.Errorf("with a change of %s, it is %s", name, records[0].Status)
+			}
+		}
+	}
+}

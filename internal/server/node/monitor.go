@@ -18,6 +18,7 @@ func (n *Node) monitoring(config Config) (monitor.Config, error) {
 	m := monitor.Config{Cluster: n.Router, Regions: n.Router, Judge: n.Router.JudgeCase, Estimate: n.Router.EstimateCase, VotesOf: n.Router.VotesOf, Now: config.Now, Overloaded: n.Watch.Overloaded, OnDuty: func() bool {
 		return slices.Contains(n.host.Load().Leading(), 0)
 	}}
+	m.Stored = n.Router.IncidentsDuring
 	// A trial has the running cluster's incidents and secrets, and none of its later reports. It would tell of false ends.
 	if cluster, _ := n.host.Load().Route().Map(); config.Webhook == "" || cluster.Lineage.Trial {
 		return m, nil

@@ -78,7 +78,7 @@ func (s *Store) mayBeOfErasedRoom(judged *command.Judged) (bool, error) {
 }
 
 // storeCase takes the nth case of a review.
-func (s *Store) storeCase(judged *command.Judged, nth int, audience incident.Audience, recent []recentChange) error {
+func (s *Store) storeCase(judged *command.Judged, nth int, audience incident.Audience, recent []recentChange, marksRevised bool) error {
 	prefix, lane, err := s.casesOf(judged.Case.Subject)
 	if prefix == "" {
 		return err
@@ -108,6 +108,9 @@ func (s *Store) storeCase(judged *command.Judged, nth int, audience incident.Aud
 	}
 	if judged.Partial {
 		judged.Incidents = incident.WithUndecided(judged.Incidents, before.Records)
+	}
+	if marksRevised {
+		judged.Incidents = incident.MarkRevised(before.Records, judged.Incidents)
 	}
 	records, events := incident.Replace(before.Records, judged.Incidents, audience)
 	events = append(events, incident.Resumed(before.Records, judged.Incidents)...)

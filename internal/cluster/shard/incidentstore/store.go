@@ -49,7 +49,7 @@ func New(shardID uint32, shard Shard, keys *table.Table, book *votes.Book) *Stor
 }
 
 // Review applies what the monitor has judged, forwarded and delivered, and removes some of what has expired.
-func (s *Store) Review(c *command.Review) error {
+func (s *Store) Review(c *command.Review, marksRevised bool) error {
 	for _, settled := range c.Settled {
 		if err := s.settle(settled); err != nil {
 			return err
@@ -60,7 +60,7 @@ func (s *Store) Review(c *command.Review) error {
 		return err
 	}
 	for i := range c.Judged {
-		if err := s.storeCase(&c.Judged[i], i, c.Audience, recent); err != nil {
+		if err := s.storeCase(&c.Judged[i], i, c.Audience, recent, marksRevised); err != nil {
 			return err
 		}
 	}
