@@ -17,6 +17,9 @@ func (l *listing) withRivals(ctx context.Context, room string, found *rules.Faul
 	for _, t := range slices.Concat(found.Shared, found.Private) {
 		own := &faults[0]
 		blame, is := suspectOf(&t, i)
+		if is && t.Side == verdict.Inconclusive && i.Tag == "" {
+			is = mostlyTogether(clock.Span{From: t.Start, To: t.End}, l.blamed.Span)
+		}
 		if is && i.Tag != "" && t.Side == verdict.Sender {
 			apart, err := l.hasOwnIncident(ctx, room, &t)
 			if err != nil {
@@ -42,6 +45,11 @@ func (l *listing) withRivals(ctx context.Context, room string, found *rules.Faul
 		}
 	}
 	return faults, nil
+}
+
+// mostlyTogether reports whether half of the shorter span lies in the other. A doubt that only follows a fault is another fault, whomever it suspects.
+func mostlyTogether(a, b clock.Span) bool {
+	return 2*a.Intersect(b).Length() >= min(a.Length(), b.Length())
 }
 
 // hasOwnIncident reports whether a sender's fault is no part of their cohort's. Their viewers' verdicts then name that incident, and not the cohort's.

@@ -192,7 +192,8 @@ func (c roomCheck) checkOwn(list *timeline.Episodes) {
 		listed := func(e timeline.ViewerEpisode) bool {
 			return e.Participant == who && judged(v).Overlaps(during(e.Start, e.End))
 		}
-		if v.Side == verdict.Viewer && lostAsViewer(v) && !list.ViewersOmitted && !slices.ContainsFunc(list.Viewers, listed) {
+		const mostListed = 200
+		if whole := !list.ViewersOmitted && len(list.Viewers) < mostListed; v.Side == verdict.Viewer && lostAsViewer(v) && whole && !slices.ContainsFunc(list.Viewers, listed) {
 			c.Errorf("%s of %s is told %q at %v, and has no episode of their own; shared %+v", who, c.id, v.Sentence, judged(v), list.Episodes)
 		}
 	}

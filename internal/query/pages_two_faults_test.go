@@ -23,3 +23,21 @@ func TestAnEpisodeInsideAWorseOneGetsItsVerdictByItsCulprit(t *testing.T) {
 		}
 	}
 }
+
+func TestPagesAgreeWithVerdictsWhereAFaultLiesBesideAnother(t *testing.T) {
+	t.Parallel()
+	for situation, c := range map[string]struct {
+		kind string
+		seed uint64
+	}{
+		"a provider fails a host and some viewers":            {"country", 2027011002},
+		"a doubt about a relay follows its failure":           {"relay-and-uplink", 2027011004},
+		"two relays fail, and are dated a moment apart":       {"site-fails", 2027011004},
+		"a host tries to connect before their viewers arrive": {"relay-unreachable", 2027011001},
+	} {
+		t.Run(situation, func(t *testing.T) {
+			t.Parallel()
+			checkScenario(t, orPanic(scenario.Select(c.kind))[0].Build(c.seed, scenario.Options{Rooms: scenario.MinRooms}))
+		})
+	}
+}

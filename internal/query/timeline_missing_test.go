@@ -42,3 +42,32 @@ func TestMissingReportsShowOnTheRowsOfTheirRelayAndTheirTracks(t *testing.T) {
 		t.Errorf("in a span that begins inside the gap, r1 lacks %v", missing)
 	}
 }
+
+func TestAPersonsRowIsNeverWellWithoutReportsOrAConnection(t *testing.T) {
+	t.Parallel()
+	rooms, mic := offline.New(offline.Options{}), report.Sent{Track: "mic", Kind: report.Audio, Packets: report.N(50), Lost: report.N(0)}
+	addStay(rooms, "1", 0, 0, 90, func(r *report.Report, _ int64) { r.Sent = []report.Sent{mic} })
+	// One viewer's reports on 26 seconds never come, and another lists a track and never connects.
+	addStay(rooms, "1", 1, 0, 90, func(r *report.Report, second int64) {
+		if r.Received = []report.Received{receivedOf(0, mic, false)}; second >= 32 && second < 58 {
+			r.Seq, r.T, r.Clock = 31, at(32), nil
+		}
+	})
+	addStay(rooms, "1", 2, 0, 90, func(r *report.Report, second int64) {
+		neverConnects(r, second)
+		r.Received = []report.Received{{Track: "mic", From: person(0), Kind: report.Audio, Packets: report.N(0)}}
+	})
+	rowOf := func(who int, step int64) *timeline.Person {
+		return orPanic(rooms.Service().Person(t.Context(), "1", query.View{Span: during(at(0), at(90)), Step: step, Participant: person(who)}))
+	}
+	var missingMs int64
+	for _, ms := range rowOf(1, 30_000).MissingMs {
+		missingMs += ms
+	}
+	if missingMs < 25_000 || missingMs > 27_000 || rowOf(0, 30_000).MissingMs != nil {
+		t.Errorf("%d ms of the viewer's reports are missing, and %v of the host's", missingMs, rowOf(0, 30_000).MissingMs)
+	}
+	if well := slices.Index(rowOf(2, 1000).LostMs, report.N(0)); well >= 0 {
+		t.Errorf("somebody who never connected was well in second %d", well)
+	}
+}

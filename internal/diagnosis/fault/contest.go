@@ -213,7 +213,10 @@ func (c *Contest) MayGet(fault int, v *Viewer) bool {
 // giveAdjoining gives a run of one sender's losses that no ticket claims to a fault that has some of that sender's next to it, on better grounds.
 // If nobody has the run, it must be brief or lie in that fault's aftermath. If a fault reaches it, it must be too brief to show that.
 func (c *Contest) giveAdjoining(shares []Share) {
-	for _, run := range unclaimedRuns(shares) {
+	// A run that a fault only reaches may be given away, and must not first draw one that nobody has to that fault.
+	runs := unclaimedRuns(shares)
+	slices.SortStableFunc(runs, func(a, b *run) int { return cmp.Compare(b.shares[0].Ground, a.shares[0].Ground) })
+	for _, run := range runs {
 		span, first := run.span, *run.shares[0]
 		beside := slices.IndexFunc(shares, func(s Share) bool {
 			if s.Ground <= max(Adjoins, first.Ground) || s.From != first.From || !s.Span.Overlaps(span.Widen(episode.LullMs, episode.LullMs)) {
@@ -222,8 +225,9 @@ func (c *Contest) giveAdjoining(shares []Share) {
 			if first.Fault != None {
 				return s.Fault != first.Fault && span.Length() < report.DefaultDur
 			}
+			// One attempt to connect fails for one reason, however the fault is dated.
 			aftermath := Aftermath(c.faults[s.Fault].Span)
-			return span.Length() < sliverMs || aftermath.Cover(span) == aftermath
+			return first.OfNoStream() || span.Length() < sliverMs || aftermath.Cover(span) == aftermath
 		})
 		for i := 0; beside >= 0 && i < len(run.shares); i++ {
 			run.shares[i].Fault, run.shares[i].Ground = shares[beside].Fault, Adjoins

@@ -10,6 +10,7 @@ import (
 	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/fault"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
+	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/panics"
 )
@@ -334,19 +335,31 @@ func (j *jury) undivided() []*leadCase {
 // in the time of two faults, or of one in doubt. Their verdicts may differ by what their browsers count.
 func (j *jury) contested(cases []*leadCase) (jurors []juror) {
 	found := FaultsIn(j.heard)
-	cases = slices.DeleteFunc(slices.Clone(cases), func(c *leadCase) bool {
-		then := slices.DeleteFunc(slices.Clone(found.Shared), func(t Testimony) bool { return !t.span().Overlaps(c.Span) })
-		return len(then) == 0 || len(then) == 1 && then[0].blames()
-	})
-	// The leads take turns, so that a large one does not use up all the tickets.
-	for len(cases) > 0 && len(jurors) < j.spare {
-		cases = slices.DeleteFunc(cases, func(c *leadCase) bool { return c.tried >= len(c.People) })
-		jurors = append(jurors, nextJurors(cases)...)
+	var inDoubt, besideAnUplink []*leadCase
+	for _, c := range cases {
+		switch then := slices.DeleteFunc(slices.Clone(found.Shared), func(t Testimony) bool { return !t.span().Overlaps(c.Span) }); {
+		case len(then) > 1, len(then) == 1 && !then[0].blames():
+			inDoubt = append(inDoubt, c)
+		case len(then) == 1 && j.Thorough && then[0].mayBeAProviders():
+			besideAnUplink = append(besideAnUplink, c)
+		}
+	}
+	for _, cases := range [...][]*leadCase{inDoubt, besideAnUplink} {
+		// The leads take turns, so that a large one does not use up all the tickets.
+		for len(cases) > 0 && len(jurors) < j.spare {
+			cases = slices.DeleteFunc(cases, func(c *leadCase) bool { return c.tried >= len(c.People) })
+			jurors = append(jurors, nextJurors(cases)...)
+		}
 	}
 	for i := range jurors {
 		jurors[i].contested = true
 	}
 	return jurors[:min(len(jurors), j.spare)]
+}
+
+// mayBeAProviders reports whether a testimony blames the uplink of a sender who has tags. Their provider may have failed some of their viewers too.
+func (t *Testimony) mayBeAProviders() bool {
+	return t.Side == verdict.Sender && t.Cause == verdict.Uplink && t.Tags[t.Culprit] != ""
 }
 
 // blamesOnlyViewers reports whether the tickets of a case's people have an episode then, and each puts it on their own side.

@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"example.com/freezeframe/internal/diagnosis/rules"
-	"example.com/freezeframe/internal/diagnosis/symptom"
 	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/window"
 )
@@ -95,7 +94,7 @@ func (h *Headcount) Add(a *account.Account, losses []rules.Loss) {
 			relays[step] = r.Relay
 		}
 		for j := 0; j < len(r.Received) && first < end; j++ {
-			if t := &r.Received[j]; symptom.Watched(t, r.Hidden.On()) && symptom.Legible(t) {
+			if t := &r.Received[j]; takesIn(r, t) {
 				mark(window.Stream{From: t.From, Track: t.Track, Kind: t.Kind}, first, end, fine)
 			}
 		}

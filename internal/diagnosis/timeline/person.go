@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -8,14 +9,16 @@ import (
 	"example.com/freezeframe/internal/diagnosis/rules"
 	"example.com/freezeframe/internal/diagnosis/symptom"
 	"example.com/freezeframe/internal/lane/account"
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/report"
 )
 
-// SetReports lays a person's accounts on their grid, with what the rules say they lost.
+// SetReports lays a person's accounts on their grid, which has their Stays, with what the rules say they lost.
 func (p *Person) SetReports(accounts []account.Account, losses []rules.Loss) {
 	columns(p.Grid, &p.Reports)
 	columns(p.Grid, &p.LostMs)
+	p.setMissing(accounts)
 	streams := map[window.Stream]*Stream{}
 	for i := range accounts {
 		a := &accounts[i]
@@ -49,6 +52,35 @@ func (p *Person) SetReports(accounts []account.Account, losses []rules.Loss) {
 	}
 }
 
+// setMissing needs the Stays.
+func (p *Person) setMissing(accounts []account.Account) {
+	var stays []clock.Span
+	for _, stay := range p.Stays {
+		stays = append(stays, clock.Span{From: stay.Joined, To: cmp.Or(stay.Left, p.To)})
+	}
+	for _, gap := range episode.MissingFrom(accounts, p.Span, SenderReads(p.Grid)) {
+		for _, stay := range episode.Unite(stays) {
+			span := gap.Intersect(stay)
+			if span.Empty() {
+				continue
+			}
+			if p.MissingMs == nil {
+				columns(p.Grid, &p.MissingMs)
+			}
+			for step, end := p.touching(span); step < end; step++ {
+				p.MissingMs[step] += p.Between(step, step+1).Intersect(span).Length()
+			}
+		}
+	}
+}
+
+// takesIn reports whether a report can say that a track was well. It cannot before the session's connection has come up, though the app lists the track.
+func takesIn(r *account.Placed, t *report.Received) bool {
+	connected := r.Connection == report.Connected || r.RTT.Known() || r.Connection == 0 && !r.UplinkKbps.Known()
+	nothingCame := t.Packets.Known() && t.Packets.Int() <= 0
+	return symptom.Watched(t, r.Hidden.On()) && symptom.Legible(t) && (connected || !nothingCame)
+}
+
 func (p *Person) addReport(streams map[window.Stream]*Stream, r *account.Placed) {
 	first, end := p.touching(r.Interval())
 	for i := range r.Received {
@@ -63,7 +95,7 @@ func (p *Person) addReport(streams map[window.Stream]*Stream, r *account.Placed)
 			columns(p.Grid, &s.LostMs, &s.Packets, &s.Lost, &s.Frames, &s.Jitter)
 			streams[key] = s
 		}
-		if symptom.Watched(t, r.Hidden.On()) && symptom.Legible(t) {
+		if takesIn(r, t) {
 			for step := first; step < end; step++ {
 				s.LostMs[step] = report.N(0)
 			}

@@ -117,6 +117,8 @@ type Person struct {
 	Stays []Stay `json:"stays"`
 	// Reports counts those that end in the step, from all their sessions.
 	Reports []int `json:"reports"`
+	// MissingMs is the time of their stays in the step on which their reports are missing. It is absent if there is none.
+	MissingMs []int64 `json:"missing_ms,omitzero"`
 	// LostMs is the picture or speech lost in the step on their worst stream.
 	LostMs   []report.Num      `json:"lost_ms"`
 	Streams  []Stream          `json:"streams"`

@@ -55,6 +55,7 @@ type customerView struct {
 	Expected []int `json:"expected"`
 	// Their own reports and stays tell a step whose reports are missing from one in which they watched nothing.
 	OwnReports []int            `json:"own_reports"`
+	MissingMs  []int64          `json:"missing_ms,omitzero"`
 	Stays      []customerStay   `json:"stays"`
 	Uploads    []customerUpload `json:"uploads"`
 }
@@ -73,7 +74,7 @@ type customerUpload struct {
 }
 
 func (view *customerView) setOwn(p *timeline.Person) {
-	view.LostMs, view.OwnReports = p.LostMs, p.Reports
+	view.LostMs, view.OwnReports, view.MissingMs = p.LostMs, p.Reports, p.MissingMs
 	for _, stay := range p.Stays {
 		inView := stay.Joined < view.To && (stay.Left == 0 || stay.Left > view.From)
 		if inView {

@@ -97,3 +97,6 @@ export function blameInWords(verdict: Blame & Pick<Verdict, "cohort"> & Observed
       return "Cannot tell";
   }
 }
+
+/** rough goes before a figure that may be an estimate. */
+export const rough = (estimated?: boolean) => (estimated ? "≈" : "");

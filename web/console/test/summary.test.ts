@@ -104,3 +104,15 @@ test("a summary says that it is provisional while reports are owed", async (t) =
   await agent.page.goto(`${cluster.url}/#summary=live`);
   await shows(agent.region("Summary"), "Provisional", "can still come");
 });
+
+test("a summary that is an estimate says so, and marks its figures", async (t) => {
+  await play({ id: "rough", people: [host, ...crowd(6)], uplink: [40, 48] });
+  const agent = await signedIn(t);
+  await agent.page.route("**/summary*", async (route) => {
+    const response = await route.fetch();
+    await route.fulfill({ response, json: { ...((await response.json()) as object), estimated: true } });
+  });
+  await agent.page.goto(`${cluster.url}/#summary=rough`);
+  await shows(agent.region("Summary"), "are estimates", /People\s*7/, /People hit\s*≈6/, /Time lost\s*≈/);
+  await shows(agent.region("Where the time went").getByRole("listitem").first(), "≈");
+});

@@ -168,3 +168,11 @@ test("a verdict that is too early to tell is not labelled as an all-clear", () =
   assert.equal(blameInWords({ side: "none", too_early: true }), "Too early to tell");
   assert.ok(withholdsAllClear({ side: "none", too_early: true }));
 });
+
+test("a person's row is not green over a long step that lacks some of their reports", async (t) => {
+  const people = [host, { name: "Ida", withheld: [34, 52] as Stretch, givesUp: true }, ...crowd(3)];
+  await play({ id: "long-gap", people });
+  const shown = `${at(-7000)}-${at(7000)}-${at(40)}`;
+  const agent = await signedIn(t, page(`room=long-gap&participant=u-1&shown=${shown}`));
+  await shows(agent.row("Worst stream"), /\d+ s missing/);
+});

@@ -45,8 +45,8 @@ let clockOffsetMs = 0;
 export const serverNow = () => Date.now() + clockOffsetMs;
 
 /** URLs are relative to the page, which a proxy may serve under any path. */
-export async function request(url: string, init: RequestInit = {}): Promise<Response> {
-  const signals = [AbortSignal.timeout(answerWaitMs), ...(init.signal ? [init.signal] : [])];
+export async function request(url: string, init: RequestInit = {}, waitMs = answerWaitMs): Promise<Response> {
+  const signals = [AbortSignal.timeout(waitMs), ...(init.signal ? [init.signal] : [])];
   const response = await fetch(url, { ...init, cache: "no-store", signal: AbortSignal.any(signals) });
   // The header is rounded down to a second.
   const sent = Date.parse(response.headers.get("Date") ?? "") + 500;

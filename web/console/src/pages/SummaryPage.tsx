@@ -14,7 +14,7 @@ import { LossChart } from "../summary/LossChart";
 import { shareInWords, shareLost, total } from "../summary/words";
 import { Pending } from "../verdict/Case";
 import { spanOf } from "../verdict/gist";
-import { count, duration, faultOf, number, percent, plain } from "../words";
+import { count, duration, faultOf, number, percent, plain, rough } from "../words";
 
 /** A summary goes through the whole audience, so it is asked for less often than a timeline. */
 const refreshMs = ({ status }: Summary) => (status === "provisional" ? 30_000 : undefined);
@@ -37,12 +37,13 @@ export function SummaryPage({ route, go }: { route: Route & { page: "summary" };
       </>
     );
   }
+  const mark = rough(summary.estimated);
   const figures = {
     People: number(summary.people),
-    "People hit": number(summary.affected),
+    "People hit": mark + number(summary.affected),
     "Time watched": total(summary.watched_ms),
-    "Time lost": total(summary.lost_ms),
-    "Share lost": shareInWords(shareLost(summary.lost_ms, summary.watched_ms)),
+    "Time lost": mark + total(summary.lost_ms),
+    "Share lost": mark + shareInWords(shareLost(summary.lost_ms, summary.watched_ms)),
   };
   return (
     <>
@@ -137,8 +138,11 @@ function LeftOut({ summary, clock, route }: { summary: Summary; clock: Clock; ro
   );
 }
 
-function Caveats({ summary: { status, reports, expected, other_rooms_missing } }: { summary: Summary }) {
+function Caveats({ summary }: { summary: Summary }) {
+  const { status, reports, expected, estimated, other_rooms_missing } = summary;
   const caveats = [
+    estimated &&
+      "Too many were in trouble to read each one's reports, so figures marked ≈ are estimates. An incident's list of who was hit is exact.",
     status === "provisional" && "Reports on this time can still come. This page updates itself.",
     status === "revised" && "Some evidence changed after this time was closed, and the figures take that into account.",
     reports < 0.99 * expected &&
@@ -160,7 +164,7 @@ function ByEpisode({ summary, clock, links }: { summary: Summary; clock: Clock; 
   };
   const cost = (ms: number) => (
     <span>
-      <strong>{total(ms)}</strong> <span class="quiet">{percent(ms, summary.lost_ms)}</span>
+      <strong>{rough(summary.estimated) + total(ms)}</strong> <span class="quiet">{percent(ms, summary.lost_ms)}</span>
     </span>
   );
   return (
@@ -178,32 +182,35 @@ function ByEpisode({ summary, clock, links }: { summary: Summary; clock: Clock; 
           <span class="quiet">At any time</span>
           <span>
             Trouble outside shared episodes, such as viewers' own links, or a provider's fault (see the tags below):{" "}
-            {count(unshared.affected_sessions, "session")}.
+            {rough(summary.estimated) + count(unshared.affected_sessions, "session")}.
           </span>
           {cost(unshared.lost_ms)}
         </li>
       </ul>
       <Refused {...faults} effect="A fault of a provider or an app release may be behind some of this." />
       {faults.data?.incidents.filter(hasMembers).map((fault) => (
-        <CohortsPart key={fault.id} fault={fault} room={room} clock={clock} links={links} />
+        <CohortsPart key={fault.id} fault={fault} summary={summary} clock={clock} links={links} />
       ))}
     </section>
   );
 }
 
 /** CohortsPart says what a cohort's fault cost a room, if anything. Only the fault's own list tells that from the members' other losses. */
-function CohortsPart({ fault, room, clock, links }: { fault: Incident; room: string; clock: Clock; links: Links }) {
+function CohortsPart(props: { fault: Incident; summary: Summary; clock: Clock; links: Links }) {
+  const { fault, summary, clock, links } = props;
+  const inPart = fault.start < summary.from || (fault.end ?? Infinity) > summary.to;
   const load = useLoad<Affected>(`those hit by ${fault.id}`, {
     revision: `${fault.status} ${fault.end ?? ""}`,
     gather: () => askAffected(fault.id),
   });
   const rooms = load.data?.rooms ?? [];
-  const here = rooms.find((hit) => hit.room === room);
+  const here = rooms.find((hit) => hit.room === summary.room);
   if (!here) return <Refused {...load} effect={`A ${faultOf(fault)} may be behind some of this.`} />;
   return (
     <p class="notice">
       A <a href={links.incident(fault.id)}>{faultOf(fault)}</a> from {clock.period(incidentSpan(fault))} cost{" "}
-      {count(here.people, "person", "people")} here {total(here.lostMs)}.
+      {count(here.people, "person", "people")} here {total(here.lostMs)}
+      {inPart ? " in all, and these figures cover only a part of its time." : "."}
       {rooms.length > 1 && ` It also hit ${count(rooms.length - 1, "other room")}.`}
     </p>
   );

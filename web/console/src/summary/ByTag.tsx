@@ -1,14 +1,14 @@
 import { useState } from "preact/hooks";
 import type { Breakdown, Summary, Totals } from "../api/types";
 import { More } from "../timeline/Strips";
-import { count, number, plain } from "../words";
+import { count, number, plain, rough } from "../words";
 import { shareInWords, shareLost, total } from "./words";
 
 const valuesAtFirst = 6;
 const shareOf = (totals: Totals) => shareLost(totals.lost_ms, totals.watched_ms);
 
 /** ByTag shows whether the loss was one provider's, one release's or one country's. */
-export function ByTag({ summary: { tags, more_tags } }: { summary: Summary }) {
+export function ByTag({ summary: { tags, more_tags, estimated } }: { summary: Summary }) {
   // All bars have one scale, so that the tag which explains the loss stands out from those that only go along with it.
   const longest = Math.max(0.01, ...tags.flatMap(({ values }) => values.map(shareOf)));
   return (
@@ -21,7 +21,7 @@ export function ByTag({ summary: { tags, more_tags } }: { summary: Summary }) {
       )}
       <div class="breakdowns">
         {tags.map((breakdown) => (
-          <Values key={breakdown.tag} breakdown={breakdown} longest={longest} />
+          <Values key={breakdown.tag} breakdown={breakdown} longest={longest} mark={rough(estimated)} />
         ))}
       </div>
       {more_tags && <p class="quiet small">This leaves out {count(more_tags, "less used tag")}.</p>}
@@ -29,7 +29,7 @@ export function ByTag({ summary: { tags, more_tags } }: { summary: Summary }) {
   );
 }
 
-function Values({ breakdown, longest }: { breakdown: Breakdown; longest: number }) {
+function Values({ breakdown, longest, mark }: { breakdown: Breakdown; longest: number; mark: string }) {
   const { tag, values, rest, more_values, too_many_values } = breakdown;
   const [most, setMost] = useState(valuesAtFirst);
   const row = (label: string, totals: Totals) => (
@@ -38,11 +38,11 @@ function Values({ breakdown, longest }: { breakdown: Breakdown; longest: number 
         <bdi class="name">{label}</bdi>
       </th>
       <td>
-        {number(totals.affected_sessions)} of {number(totals.sessions)}
+        {mark + number(totals.affected_sessions)} of {number(totals.sessions)}
       </td>
-      <td>{total(totals.lost_ms)}</td>
+      <td>{mark + total(totals.lost_ms)}</td>
       <td>
-        {shareInWords(shareOf(totals))}
+        {mark + shareInWords(shareOf(totals))}
         <span class="share" style={{ width: `${Math.min(100, (100 * shareOf(totals)) / longest)}%` }} />
       </td>
     </tr>

@@ -1,6 +1,6 @@
 import type { Summary } from "../api/types";
 import type { Clock } from "../clock";
-import { number } from "../words";
+import { number, rough } from "../words";
 
 /** LossChart shows the audience over time, and in front of it those who were losing picture or speech. */
 export function LossChart({ summary, clock }: { summary: Summary; clock: Clock }) {
@@ -42,7 +42,7 @@ export function LossChart({ summary, clock }: { summary: Summary; clock: Clock }
   );
 }
 
-function gistOf({ people, episodes, steps }: Summary, losing: number[], clock: Clock): string {
+function gistOf({ people, episodes, steps, estimated }: Summary, losing: number[], clock: Clock): string {
   if (people === 0) return "Nobody reported from the room in this time.";
   // A step's figure is an average, which is too low for an episode that is shorter than the step.
   const [worst] = [
@@ -52,6 +52,6 @@ function gistOf({ people, episodes, steps }: Summary, losing: number[], clock: C
     ...losing.map((hit, i) => ({ at: steps.from + i * steps.step, hit })),
   ].sort((a, b) => b.hit - a.hit);
   return worst?.hit
-    ? `At the worst, around ${clock.second(worst.at)}, ${number(Math.max(1, Math.round(worst.hit)))} lost picture or speech at once.`
+    ? `At the worst, around ${clock.second(worst.at)}, ${rough(estimated)}${number(Math.max(1, Math.round(worst.hit)))} lost picture or speech at once.`
     : "Nobody lost picture or speech.";
 }

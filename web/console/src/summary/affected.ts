@@ -20,8 +20,11 @@ const textOf = (text: string) =>
     "$1",
   );
 
+/** The server reads everybody for a list, and works on one for up to so long. */
+const listWaitMs = 30 * 60_000;
+
 export async function askAffected(id: string): Promise<Affected> {
-  const response = await request(`v1/incidents/${encodeURIComponent(id)}/affected.csv`);
+  const response = await request(`v1/incidents/${encodeURIComponent(id)}/affected.csv`, {}, listWaitMs);
   const file = await response.blob();
   const text = await file.text();
   const all: Affected = {

@@ -5,7 +5,7 @@ import { useLoad } from "../api/useLoad";
 import type { Clock } from "../clock";
 import { Name } from "../parts/Name";
 import { Refused } from "../parts/Refused";
-import { count, duration, number, plain } from "../words";
+import { count, duration, number, plain, rough } from "../words";
 import { hitOf } from "./cells";
 import { refreshUntilSettled } from "./refresh";
 
@@ -38,7 +38,7 @@ export function Moment({ room, at, chart, clock, revision, onOpen }: Props) {
   const counts = { hit, fine: watching - hit };
   const shown = counts[chosen] > 0 ? chosen : hit > 0 ? "hit" : "fine";
   const listed = data?.[shown].slice(0, counts[shown]) ?? [];
-  const rough = source?.estimated ? "≈" : "";
+  const mark = rough(source?.estimated);
   return (
     <div class="moment" role="group" aria-label="The room at the cursor" aria-busy={load.loading}>
       <Refused {...load} />
@@ -62,7 +62,7 @@ export function Moment({ room, at, chart, clock, revision, onOpen }: Props) {
                   disabled={counts[list] === 0}
                   onClick={() => choose(list)}
                 >
-                  {list === "hit" ? "Hit" : "Fine"} {rough + number(counts[list])}
+                  {list === "hit" ? "Hit" : "Fine"} {mark + number(counts[list])}
                 </button>
               ))}
             </div>
@@ -82,7 +82,7 @@ export function Moment({ room, at, chart, clock, revision, onOpen }: Props) {
           {counts[shown] > listed.length && (
             <p class="quiet">
               {listed.length > 0
-                ? `and ${rough}${number(counts[shown] - listed.length)} more, who are not listed. A ticket finds any of them.`
+                ? `and ${mark}${number(counts[shown] - listed.length)} more, who are not listed. A ticket finds any of them.`
                 : "They cannot be listed here."}
             </p>
           )}

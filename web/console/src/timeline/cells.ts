@@ -1,7 +1,7 @@
 // What each step of the timeline means. Nothing is "fine" unless a report says so.
 
 import type { Audience, Census, Grid, Person, Timeline, Upload } from "../api/types";
-import { count, duration, number, percent } from "../words";
+import { count, duration, number, percent, rough } from "../words";
 
 /**
  * fine, trouble: reports say so. missing: reports are owed. off: nothing was being sent or watched.
@@ -24,6 +24,8 @@ const notableLoss = 0.02;
 /** In a large audience about 1% are always hit by their own links. In red, they would hide the episodes. */
 const usualShare = 0.02;
 const largeAudience = 200;
+/** A shorter gap in a person's reports could hide no episode. */
+const notableGapMs = 400;
 /** From this many on, two counts do not fit beside a row. */
 const manyReports = 10_000;
 
@@ -45,13 +47,14 @@ function reportingStep(reports: number[], step: number, stepMs: number): number 
 
 /** hitOf is how rows and the panel beside them say how many were hit. */
 export const hitOf = (hit: number, among: number, estimated = false) =>
-  `${estimated ? "≈" : ""}${number(hit)} of ${number(among)}`;
+  `${rough(estimated)}${number(hit)} of ${number(among)}`;
 
 /** shareCells shows how many of some number were hit. */
 export function shareCells(hits: number[], totals: number[], estimated = false): Cells {
   return (step) => {
     const [hit, among] = [at(hits, step), at(totals, step)];
-    if (hit === 0) return among === 0 ? flat("absent", "nobody watching") : flat("fine", `all ${number(among)} fine`);
+    if (among === 0 && hit === 0) return flat("absent", "nobody watching");
+    if (hit === 0) return flat("fine", `all ${rough(estimated)}${number(among)} fine`);
     const usual = among >= largeAudience && hit < usualShare * among;
     return {
       state: usual ? "fine" : "trouble",
@@ -108,11 +111,15 @@ export function uplinkCells(room: Delivery & Grid, uplink: Upload): Cells {
 /** lossCells shows what a person lost, on one stream or on their worst. */
 export function lossCells(
   room: Delivery,
-  person: Grid & Pick<Person, "stays" | "reports">,
+  person: Grid & Pick<Person, "stays" | "reports" | "missing_ms">,
   lostMs: (number | null)[],
 ): Cells {
   return (step) => {
     const lost = lostMs[step] ?? null;
+    const missingMs = at(person.missing_ms ?? [], step);
+    if (lost === 0 && missingMs >= notableGapMs) {
+      return { state: "missing", level: missingMs / person.step, words: () => `${duration(missingMs)} missing` };
+    }
     if (lost === 0) return flat("fine", "fine");
     if (lost !== null) return { state: "trouble", level: lost / person.step, words: () => `lost ${duration(lost)}` };
     const from = person.from + step * person.step;
