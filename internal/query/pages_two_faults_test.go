@@ -5,6 +5,7 @@ import (
 
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/query"
+	"example.com/freezeframe/internal/tools/sim/scenario"
 )
 
 func TestAnEpisodeInsideAWorseOneGetsItsVerdictByItsCulprit(t *testing.T) {

@@ -85,7 +85,8 @@ func (d *Service) Relay(ctx context.Context, relay string, span clock.Span) (*Re
 	}
 	t.RoomCount = len(t.Rows)
 	if t.RoomCount == 0 {
-		return nil, apierr.New(apierr.NotFound, "No viewer's report names relay %q in that time.", relay)
+		return nil, apierr.New(apierr.NotFound, "No report that shows how a viewer fared names relay %q in that time. "+
+			"That leaves out people who only send, and those who get no stream and do not give the state of their connection.", relay)
 	}
 	slices.SortFunc(t.Rows, func(a, b RelayRow) int {
 		return cmp.Or(cmp.Compare(b.HitMs, a.HitMs), b.Sessions-a.Sessions, cmp.Compare(a.Room, b.Room))

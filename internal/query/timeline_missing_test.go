@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/freezeframe/internal/diagnosis/timeline"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/query/offline"

@@ -174,5 +174,5 @@ test("a person's row is not green over a long step that lacks some of their repo
   await play({ id: "long-gap", people });
   const shown = `${at(-7000)}-${at(7000)}-${at(40)}`;
   const agent = await signedIn(t, page(`room=long-gap&participant=u-1&shown=${shown}`));
-  await shows(agent.row("Worst stream"), /\d+ s missing/);
+  await shows(agent.row("Ida"), /\d+ s missing/);
 });
