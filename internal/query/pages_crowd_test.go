@@ -156,7 +156,7 @@ func checkCrowd(t *testing.T, scene crowd) {
 	split := noBudget(scene.rooms(97))
 	for _, i := range c.incidents {
 		listed := c.checkFile(&i)
-		if other := lostIn(orPanic(split.Affected(t.Context(), &i))); !maps.Equal(listed, other) {
+		if other := lostByPerson(orPanic(split.Affected(t.Context(), &i))); !maps.Equal(listed, other) {
 			t.Errorf("in one lane %d are listed, and in several %d, or with other times", len(listed), len(other))
 		}
 	}
@@ -164,28 +164,16 @@ func checkCrowd(t *testing.T, scene crowd) {
 	c.checkRows(during(at(scene.during[0]+2), at(scene.during[0]+3)))
 }
 
-func lostIn(list *query.Affected) map[string]int64 {
-	lost := map[string]int64{}
-	for _, room := range list.Rooms {
-		for _, p := range room.People {
-			if room.Room == "1" {
-				lost[p.Participant] = p.LostMs
-			}
-		}
-	}
-	return lost
-}
-
-func (c crowdCheck) checkFile(i *incident.Incident) map[string]int64 {
-	listed := lostIn(orPanic(c.Affected(c.Context(), i)))
+func (c crowdCheck) checkFile(i *incident.Incident) map[[2]string]int64 {
+	listed := lostByPerson(orPanic(c.Affected(c.Context(), i)))
 	for who := 1; who < crowdPeople; who++ {
-		v, lostMs := c.verdictOf(who), listed[person(who)]
+		v, lostMs := c.verdictOf(who), listed[[2]string{"1", person(who)}]
 		switch {
 		case incident.Behind(v, []incident.Incident{*i}) != "" && lostMs == 0:
 			c.Fatalf("%s is told %q, and is not in the file of %q", person(who), v.Sentence, i.Sentence)
 		case v.Side == verdict.None && lostMs > 0:
 			c.Fatalf("%s had no episode, and has %d ms in the file of %q", person(who), lostMs, i.Sentence)
-		case lostMs != listed[person(1+(who-1)%temperaments)]:
+		case lostMs != listed[[2]string{"1", person(1+(who-1)%temperaments)}]:
 			c.Fatalf("%s has %d ms in the file, and somebody with the same reports has not", person(who), lostMs)
 		}
 	}

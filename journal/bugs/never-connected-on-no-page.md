@@ -1,0 +1,13 @@
+# People who never connected were on no page
+
+**Found by** an independent test of what agents and operators are told.
+
+**How it showed.** An incident said that 20 of 20 could not connect. Its file was empty, and each room's summary said that nobody lost picture or speech. Such a person's own row was green for 6 s if their app listed the tracks.
+
+**Cause.** A verdict finds such a time apart from the episodes, and the pages' reader knew only episodes. A large room read a session with no track only after it had taken one in.
+
+**Fix.** The reader gives that time as a loss that names no stream, and a juror's verdict on it is a testimony. The windows cannot tell such people from a lobby, so a large room reads some of those who have taken in nothing, by relay and half minute, and gets its leads from them. A listed track is not well before the connection is up.
+
+**Test.** `TestACrowdsPagesSayWhatItsPeoplesVerdictsSay` and `TestAPersonsRowIsNeverWellWithoutReportsOrAConnection`.
+
+**Cost.** A large room's list of episodes and its summary may take one more toll. In `BenchmarkStormPages` on 8,000 viewers, two runs each, the list went from 72 and 79 ms of CPU to 79 and 86. The summary and the timeline did not change beyond their noise.
