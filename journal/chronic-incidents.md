@@ -29,7 +29,7 @@ Four smaller changes go with it.
 
 `-run TestAChronicFault -chronic-seed 7300 -chronic-seeds 25`, at two alignments each:
 
-| scenes | split before | split after | with no incident after |
+| scenes | split before | split after | with no incident, before and after |
 | --- | --- | --- | --- |
 | 50 of the usual size | 2 | 0 | 0 |
 | 50 with `-chronic-rooms 30` | 2 | 0 | 1 |

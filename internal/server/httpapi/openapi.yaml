@@ -382,6 +382,7 @@ paths:
                       reports: {$ref: "#/components/schemas/Counts"}
                       expected: {$ref: "#/components/schemas/Counts"}
                       own_reports: {$ref: "#/components/schemas/Counts"}
+                      missing_ms: {$ref: "#/components/schemas/Counts"}
                       stays:
                         description: Their own, as far as they touch the view.
                         type: array
@@ -625,11 +626,11 @@ paths:
       operationId: affected
       summary: Download everybody whom an incident hit
       description: |
-        There is a row for each person who lost time during the incident, in order of room and participant.
+        There is a row for each person who lost time to the incident, in order of room and participant. It is never an estimate, so a very long list can take minutes.
 
         - A sender's incident lists those who lost that sender.
-        - A relay's lists those who lost anybody while they were on that relay, or lost a sender on it whom half of their own relay's viewers lost. A room is left out if nobody in it received anything through that relay.
-        - A cohort's lists its members who lost anybody, and those who lost a sender in it whom half of their own relay's viewers lost. A room is left out if its only members were sending.
+        - A relay's lists those who lost anybody while they were on that relay, could not connect to it, or lost a sender on it whom half of their own relay's viewers lost.
+        - A cohort's lists its members who lost anybody, and those who lost a sender in it whom half of their own relay's viewers lost, unless that sender has an incident of their own.
       parameters: [{name: id, in: path, required: true, schema: {type: string}}]
       responses:
         "200":
@@ -1617,7 +1618,7 @@ components:
     Person:
       description: |
         `status` is that of a verdict on the same span that reads no other room. `lost_ms` is the picture or speech that the person lost on their worst stream, and `episodes` are their losses as a viewer, unjudged.
-        `stays` has each of their sessions.
+        `stays` has each of their sessions. `missing_ms` is the time in each step on which their reports are missing, and is absent if there is none.
       allOf:
         - $ref: "#/components/schemas/Grid"
         - type: object
@@ -1632,6 +1633,7 @@ components:
               type: array
               items: {type: object, properties: {session: {type: string}, joined_at: {$ref: "#/components/schemas/Time"}, left_at: {$ref: "#/components/schemas/Time"}}}
             reports: {$ref: "#/components/schemas/Counts"}
+            missing_ms: {$ref: "#/components/schemas/Counts"}
             lost_ms: {$ref: "#/components/schemas/Numbers"}
             streams:
               type: array

@@ -210,6 +210,8 @@ export interface Uplink extends Someone, Upload {
 export interface Person extends Someone, Grid {
   stays: { joined_at: number; left_at?: number }[];
   reports: number[];
+  /** The time in each step on which their reports are missing. It is absent if there is none. */
+  missing_ms?: number[];
   lost_ms: (number | null)[];
   streams: { track: string; from: string; kind: Kind; lost_ms: (number | null)[] }[];
   sessions: Uplink[];
@@ -287,6 +289,8 @@ export interface Summary extends Span, Totals {
   expected: number;
   episodes: (SharedEpisode & Cost)[];
   unshared: Cost;
+  /** Some sessions are taken to have lost what others like them did. */
+  estimated?: boolean;
   other_rooms_missing?: boolean;
   tags: Breakdown[];
   more_tags?: number;
@@ -342,6 +346,7 @@ export interface CustomerView extends Grid {
   expected?: number[];
   /** One that was made before release 5.0.0 lacks these. */
   own_reports?: number[];
+  missing_ms?: Person["missing_ms"];
   stays?: Person["stays"];
   uploads?: Upload[];
 }
