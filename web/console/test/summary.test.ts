@@ -96,15 +96,6 @@ test("a cohort's fault is shown in a verdict, and in a list that says what it la
   await agent.review("cohort-verdict");
 });
 
-// This comes last, as a session that owes reports holds up the incidents of every room.
-test("a summary says that it is provisional while reports are owed", async (t) => {
-  await new Room(cluster, { id: "live", people: [host, { name: "Lee Late", withheld: [30, 100] }] }).play();
-  const agent = await signedIn(t);
-  await shows(agent.region("How to ask"), "Whose side");
-  await agent.page.goto(`${cluster.url}/#summary=live`);
-  await shows(agent.region("Summary"), "Provisional", "can still come");
-});
-
 test("a summary that is an estimate says so, and marks its figures", async (t) => {
   await play({ id: "rough", people: [host, ...crowd(6)], uplink: [40, 48] });
   const agent = await signedIn(t);
@@ -115,4 +106,13 @@ test("a summary that is an estimate says so, and marks its figures", async (t) =
   await agent.page.goto(`${cluster.url}/#summary=rough`);
   await shows(agent.region("Summary"), "are estimates", /People\s*7/, /People hit\s*≈6/, /Time lost\s*≈/);
   await shows(agent.region("Where the time went").getByRole("listitem").first(), "≈");
+});
+
+// This comes last, as a session that owes reports holds up the incidents of every room.
+test("a summary says that it is provisional while reports are owed", async (t) => {
+  await new Room(cluster, { id: "live", people: [host, { name: "Lee Late", withheld: [30, 100] }] }).play();
+  const agent = await signedIn(t);
+  await shows(agent.region("How to ask"), "Whose side");
+  await agent.page.goto(`${cluster.url}/#summary=live`);
+  await shows(agent.region("Summary"), "Provisional", "can still come");
 });

@@ -173,6 +173,6 @@ test("a person's row is not green over a long step that lacks some of their repo
   const people = [host, { name: "Ida", withheld: [34, 52] as Stretch, givesUp: true }, ...crowd(3)];
   await play({ id: "long-gap", people });
   const shown = `${at(-7000)}-${at(7000)}-${at(40)}`;
-  const agent = await signedIn(t, page(`room=long-gap&participant=u-1&shown=${shown}`));
+  const agent = await signedIn(t, page(`room=long-gap&participant=u-1&from=${at(0)}&to=${at(90)}&shown=${shown}`));
   await shows(agent.row("Ida"), /\d+ s missing/);
 });
