@@ -173,7 +173,7 @@ func (c crowdCheck) checkFile(i *incident.Incident) map[[2]string]int64 {
 			c.Fatalf("%s is told %q, and is not in the file of %q", person(who), v.Sentence, i.Sentence)
 		case v.Side == verdict.None && lostMs > 0:
 			c.Fatalf("%s had no episode, and has %d ms in the file of %q", person(who), lostMs, i.Sentence)
-		case lostMs != listed[[2]string{"1", person(1+(who-1)%temperaments)}]:
+		case lostMs != listed[[2]string{"1", person(1 + (who-1)%temperaments)}]:
 			c.Fatalf("%s has %d ms in the file, and somebody with the same reports has not", person(who), lostMs)
 		}
 	}
