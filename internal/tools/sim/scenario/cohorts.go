@@ -28,7 +28,7 @@ var cohortKinds = append([]Kind{
 		alone := &fleet{Dice: s.Dice, relays: s.relays, rooms: []*script{s}}
 		alone.provider(world.Downlink, dice.Pick(s.Dice, "", s.relays[0], s.relays[1]))
 	}},
-}, slices.Concat(providerKinds, fewControlsKinds)...)
+}, slices.Concat(providerKinds, fewControlsKinds, busyRelayKinds)...)
 
 var meetingShape = []Shape{Panel, Panel, Host, Host, Webinar}
 
@@ -54,6 +54,10 @@ func (f *fleet) anyNetwork() uint8 {
 	return uint8(f.Int(0, world.Networks-1)) //nolint:gosec // a dozen at most
 }
 
+func cohortOf(network uint8) string {
+	return "network " + world.Traits{Network: network}.Tags().Get("network")
+}
+
 // failNetwork puts each person on a network with some chance, in permille, and fails all or some of those.
 func (f *fleet) failNetwork(network uint8, site world.Site, chance func(*world.Person) int64) {
 	effect := dice.Pick(f.Dice, world.Loss, world.Loss, world.Cap, world.Blackout)
@@ -61,7 +65,7 @@ func (f *fleet) failNetwork(network uint8, site world.Site, chance func(*world.P
 	if effect == world.Loss {
 		fault.Permille = f.Between(180, 550)
 	}
-	fault.Cohort = "network " + world.Traits{Network: network}.Tags().Get("network")
+	fault.Cohort = cohortOf(network)
 	hit := dice.Pick(f.Dice, 1000, 600, f.Between(500, 1000))
 	f.strikeCohort(fault, func(p *world.Person) bool {
 		if !f.Chance(chance(p)) {

@@ -63,6 +63,8 @@ type layout struct {
 	shapes        []Shape
 	// onlyOnFirst is how many rooms are on the first relay alone, while the rest are on the others. If it is 0, all are spread evenly.
 	onlyOnFirst int
+	// spreadPermille of the rooms of such a fleet are on a second relay all the same.
+	spreadPermille int64
 }
 
 func drawLayout(d *dice.Dice, group string, opt Options) layout {
@@ -75,6 +77,9 @@ func drawLayout(d *dice.Dice, group string, opt Options) layout {
 	}
 	if group == fewControlsGroup && opt.Rooms == 0 {
 		return drawFewControlsLayout(d)
+	}
+	if group == busyRelayGroup && opt.Rooms == 0 {
+		return drawBusyRelayLayout(d)
 	}
 	// The other groups also vary the number of relays, and whether calls or meetings prevail.
 	relays := d.Int(fewestRelays, 6)
@@ -104,14 +109,14 @@ func newFleet(d *dice.Dice, plan layout, first Shape, id string, opt Options) *f
 }
 
 func (f *fleet) relaysOfRoom(i int, plan layout) []string {
+	relays, spread := []string{f.relays[i%len(f.relays)]}, int64(spreadPermille)
 	switch {
 	case i < plan.onlyOnFirst:
-		return []string{f.relays[0]}
+		relays[0], spread = f.relays[0], plan.spreadPermille
 	case plan.onlyOnFirst > 0:
-		return []string{f.relays[1+i%(len(f.relays)-1)]}
+		relays[0], spread = f.relays[1+i%(len(f.relays)-1)], plan.spreadPermille
 	}
-	relays := []string{f.relays[i%len(f.relays)]}
-	if f.Chance(spreadPermille) {
+	if spread > 0 && f.Chance(spread) {
 		relays = append(relays, f.otherRelay(relays[0]))
 	}
 	return relays

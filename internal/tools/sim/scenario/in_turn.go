@@ -54,7 +54,7 @@ func (f *fleet) anyBouts() bouts {
 	}
 }
 
-// strikeInBouts gives p the bouts of a fault at a site, until the room closes.
+// strikeInBouts gives p the bouts of a fault at a site, until the room closes. At a whole relay, they take only what p sends.
 func (s *script) strikeInBouts(p *world.Person, site world.Site, b bouts) {
 	for t := b.from + s.Between(0, b.every); t < s.Open.To-b.longest; t += s.Between(3000, 2*b.every) {
 		fault := world.AnyFault(s.Dice, site, b.effect, world.Span{From: t, To: t + s.Between(1500, b.longest)})
@@ -62,7 +62,7 @@ func (s *script) strikeInBouts(p *world.Person, site world.Site, b bouts) {
 		if site <= world.Access {
 			fault.Who = []*world.Person{p}
 		} else {
-			fault.Relay, fault.Client = p.Relay, p
+			fault.Relay, fault.Client, fault.Inward = p.Relay, p, site == world.RelayDown
 		}
 		s.inject(fault)
 	}

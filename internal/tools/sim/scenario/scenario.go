@@ -27,7 +27,7 @@ type Kind struct {
 var Kinds = slices.Concat(basicKinds, clockKinds, pathKinds, deviceKinds, harmlessKinds, gapKinds, lookalikeKinds, sfuKinds, maskedKinds, sharedKinds, maskedFleetKinds)
 
 // LaterKinds lists the kinds that were added since, by group.
-var LaterKinds = slices.Concat(cohortKinds, platformKinds, platformFleetKinds, pairKinds, miscountKinds, senderKinds, inTurnKinds)
+var LaterKinds = slices.Concat(cohortKinds, platformKinds, platformFleetKinds, pairKinds, miscountKinds, senderKinds, inTurnKinds, wayInKinds, backgroundKinds)
 
 // AllKinds lists every kind.
 var AllKinds = slices.Concat(Kinds, LaterKinds)

@@ -79,6 +79,8 @@ type Fault struct {
 	Cohort string
 	// Client, if set, is the only one whom a relay's fault concerns. The relay fails its others too, each at another time.
 	Client *Person
+	// Inward says that a whole relay's fault takes only what its clients send to it.
+	Inward bool
 	// AnswersChecks says that a relay which never lets a client connect does answer its checks, as when the encryption handshake fails.
 	AnswersChecks bool
 	// Reconnects, if set, is the only client that a relay's Blackout concerns. It has no connection for that time.
@@ -185,7 +187,7 @@ func (f *Fault) HitsUplink(p *Person) bool {
 // HitsDownlink reports whether the fault lies between p's relay and p.
 func (f *Fault) HitsDownlink(p *Person) bool {
 	if f.Site == RelayOut || f.Site == RelayForward || f.Site == RelayDown {
-		return f.serves(p)
+		return !f.Inward && f.serves(p)
 	}
 	return (f.Site == Downlink || f.Site == Access) && slices.Contains(f.Who, p)
 }
