@@ -87,7 +87,7 @@ func (gone *absence) reconnecting(a *account.Account) (span clock.Span) {
 		switch r := &a.Reports[i]; {
 		case len(r.Received) > 0:
 			return span
-		case r.Hidden.On() || !isNext(&a.Reports[i-1], r) || !hangIn(a, i).Empty() || span.Empty() && !hasNoConnection(r):
+		case !isNext(&a.Reports[i-1], r) || !hangIn(a, i).Empty() || span.Empty() && !hasNoConnection(r):
 			return clock.Span{}
 		case hasNoConnection(r):
 			span = span.Cover(r.Interval())
@@ -327,15 +327,14 @@ func (q *Search) strandedSender(sources []window.Source, span clock.Span) (*Stra
 		from := q.Senders[who]
 		for _, stream := range from.streams(span) {
 			if from.timesOf(stream).stranded().Overlap(span) > connectMs {
-				a := from.SessionAt(span)
-				return &Stranded{Session: &a.Session, Relay: linkOf(a, span, true).Relay}, nil
+				return from.strandedAt(span), nil
 			}
 		}
 	}
 	return nil, nil
 }
 
-// Stranded is a sender who had a track on, and no connection to their relay.
+// Stranded is a sender who had a track on that did not reach a viewer.
 type Stranded struct {
 	Session *report.Session
 	Relay   string

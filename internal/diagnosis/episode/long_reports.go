@@ -106,10 +106,12 @@ func sharedLossIn(grid *window.Grid, all []window.Series, stream window.Stream, 
 			shared.witnessed = appendSpan(shared.witnessed, secondOf(grid, c))
 		}
 	}
-	slices.Sort(hitPercents)
+	if len(cells) == 0 {
+		return shared
+	}
+	leastPercent := sharedFromPercent(hitPercents)
 	manyHit := func(c window.Cell) bool {
-		calmPercent := min(hitPercents[len(cells)/4], MostPercent)
-		return c.HitMs >= twoMs(c) && stat.Percent(c.HitMs, c.WatchedMs) >= calmPercent+sharedExcessPercent
+		return c.HitMs >= twoMs(c) && stat.Percent(c.HitMs, c.WatchedMs) >= leastPercent
 	}
 	for i, c := range cells {
 		second := secondOf(grid, c)
@@ -309,4 +311,49 @@ func scaled(n report.Num, part, whole int64) report.Num {
 		return n
 	}
 	return report.N(max(0, count(n)) * part / max(1, whole))
+}
+
+// Undated reports whether the episode lies somewhere in reports so long that they can hold faults which have nothing to do with each other.
+func (s *Episode) Undated() bool { return s.Coarse && s.Reported().Length() > backgroundReportMs }
+
+// HitAtOneTime reports whether many of the witnesses of an undated episode were hit at any one moment: of those on its relay, and of the rest.
+// In a minute many have some trouble of their own, so that alone does not show that they shared anything.
+func (h *Group) HitAtOneTime() (near, elsewhere bool) {
+	var compared [2]int
+	for _, t := range h.Answer.Turnouts {
+		compared[one(t.Relay != h.Probe.Near)] += t.Compared
+	}
+	var percents [2][]int64
+	for tick, all := range h.Answer.All {
+		if h.Probe.Core>>tick&1 != 0 {
+			for where, hit := range [...]int32{h.Answer.Near[tick], all - h.Answer.Near[tick]} {
+				percents[where] = append(percents[where], stat.Percent(int64(hit), int64(compared[where])))
+			}
+		}
+	}
+	return peaks(percents[0]), peaks(percents[1])
+}
+
+// peaks reports whether some moment's percentage of people who were hit is well above that of the calm ones.
+func peaks(hitPercents []int64) bool {
+	return len(hitPercents) > 0 && slices.Max(hitPercents) >= sharedFromPercent(hitPercents)
+}
+
+// sharedFromPercent is how many of some people must be hit at one moment to have shared a fault, given how many were at each.
+func sharedFromPercent(hitPercents []int64) int64 {
+	calm := slices.Sorted(slices.Values(hitPercents))[len(hitPercents)/4]
+	return min(calm, MostPercent) + sharedExcessPercent
+}
+
+// LostPacketsInBackground reports whether a long report of the person's, which reaches into the span, lacks two seconds' packets of a picture that was not shown.
+// Some decoders book nothing for an outage, and a minute's count of speech hides one among the pauses, so that may be all that is left of it.
+func (q *Search) LostPacketsInBackground() bool {
+	lostSeconds := func(r *account.Placed) bool {
+		long := r.Hidden.On() && r.Interval().Length() > backgroundReportMs && r.Interval().Intersect(q.Span).Length() > LongMs
+		return long && slices.ContainsFunc(r.Received, func(t report.Received) bool {
+			lost, came := count(t.Lost), count(t.Packets)
+			return t.Kind != report.Audio && came > 0 && lost*r.Interval().Length() >= (lost+came)*2*report.DefaultDur
+		})
+	}
+	return slices.ContainsFunc(q.Accounts, func(a account.Account) bool { return hasReport(&a, lostSeconds) })
 }

@@ -56,6 +56,9 @@ func (s *Episode) ViewersLink() PeerLink { return peerLinkOf(s.Viewer, s.CoreSpa
 // Reports returns those of the peer that were read: of the episode, and of the time before it.
 func (p *PeerLink) Reports() []account.Placed { return p.account.Reports }
 
+// NeverConnected reports whether the peer's connection was still to be made.
+func (p *PeerLink) NeverConnected() bool { return NeverConnected(p.account, p.span) }
+
 // SpeechBeside returns how many packets of the sender's speech the viewer got, and how many a peer got in the same time.
 // Both are 0 unless the reports of both count them all through it.
 func (s *Episode) SpeechBeside(p *PeerLink) (own, theirs int64) {

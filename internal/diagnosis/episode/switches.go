@@ -216,3 +216,19 @@ func (s *Sender) findSending(stream window.Stream) sending {
 	}
 	return sending{unite(on), unite(spoken), unite(losing)}
 }
+
+// LossApartFrom reports whether the sender's account, as far as it was read, has a short and heavy loss well apart from a span, with no queue.
+// It returns the relay that they were on then.
+func (s *Sender) LossApartFrom(span clock.Span, longestMs int64) (relay string, found bool) {
+	for _, kind := range []report.Kind{report.Audio, report.Video} {
+		for _, bout := range s.sendingOf(window.Stream{Kind: kind}).losing.bridge(LullMs) {
+			if bout.Length() > longestMs || bout.Overlaps(span.Widen(LullMs, LullMs)) {
+				continue
+			}
+			if way := linkOf(s.SessionAt(bout), bout, false); !way.Queued() {
+				return way.Relay, true
+			}
+		}
+	}
+	return "", false
+}

@@ -30,6 +30,10 @@ type Unserved struct {
 	Presents bool
 	// RelayServed says that others on the same relay got their streams well, and RoomServed that anybody did for a while.
 	RelayServed, RoomServed bool
+	// Unforwarded is a sender whom the session had been taking in, and who went on sending.
+	Unforwarded *Stranded
+	// mayBeByChoice says that those very tracks went on, so that the app may have dropped them. All of an audience's apps do not do that at once.
+	mayBeByChoice bool
 	// Awaited is set if the session was connected, and nobody got a stream because this sender was cut off.
 	Awaited *Stranded
 }
@@ -38,11 +42,11 @@ type Unserved struct {
 func (q *Search) FindUnserved() (*Unserved, error) {
 	var found *Unserved
 	for i := range q.Accounts {
-		sendingOnly, err := q.leftSendingOnly(&q.Accounts[i])
+		deserted, err := q.leftWithNothing(&q.Accounts[i])
 		if err != nil {
 			return nil, err
 		}
-		for _, u := range slices.Concat(unservedIn(&q.Accounts[i]), unattachedIn(&q.Accounts[i]), sendingOnly) {
+		for _, u := range slices.Concat(unservedIn(&q.Accounts[i]), unattachedIn(&q.Accounts[i]), deserted) {
 			if err := q.Late(); err != nil {
 				return nil, err
 			}
@@ -74,6 +78,9 @@ func (q *Search) FindUnserved() (*Unserved, error) {
 		}
 	}
 	found.RoomServed = unite(anywhere).Overlap(grid.Span) > 2*connectMs
+	if found.mayBeByChoice && found.RoomServed {
+		return nil, nil
+	}
 	if !found.Disconnected && !found.Missed && !found.RoomServed {
 		return q.awaitingSender(found, grid.Span)
 	}
@@ -119,7 +126,7 @@ func unservedIn(a *account.Account) (runs []Unserved) {
 		wantsStreams = wantsStreams && len(r.Received) == 0
 		down := disconnected(r, says)
 		switch last := len(runs) - 1; {
-		case len(r.Received) > 0 || r.Hidden.On() || !down && !wantsStreams:
+		case len(r.Received) > 0 || !down && !wantsStreams:
 			open = false
 		case open && runs[last].Disconnected == down:
 			runs[last].Span = runs[last].Span.Cover(r.Interval())
@@ -142,8 +149,6 @@ func unattachedIn(a *account.Account) (runs []Unserved) {
 				runs[last].Missed = true
 			}
 			open, watchedOnALink = false, watchedOnALink || served && showsLink(r)
-		case r.Hidden.On():
-			open = false
 		case open:
 			runs[last].Span = runs[last].Span.Cover(r.Interval())
 		case watchedOnALink && !showsLink(r) && len(r.Sent)+len(r.Received) == 0 && r.Interval().Length() > 0:
@@ -151,45 +156,6 @@ func unattachedIn(a *account.Account) (runs []Unserved) {
 		}
 	}
 	return runs
-}
-
-// leftSendingOnly returns the longest time in the span for which all that a session was taking in was gone from its reports, while it went on sending
-// and so did one of those senders. An app may have a connection for each way, and give up one.
-func (q *Search) leftSendingOnly(a *account.Account) ([]Unserved, error) {
-	var longest, run clock.Span
-	var before, playing *account.Placed
-	for i := range a.Reports {
-		switch r := &a.Reports[i]; {
-		case len(r.Received) > 0:
-			playing, run = r, clock.Span{}
-		case playing == nil || len(r.Sent) == 0:
-			playing = nil
-		case r.Connection == 0 || r.Hidden.On():
-			run = clock.Span{}
-		default:
-			run = run.Cover(r.Interval())
-			if run.Intersect(q.Span).Length() > longest.Length() {
-				longest, before = run.Intersect(q.Span), playing
-			}
-		}
-	}
-	if longest.Length() <= connectMs {
-		return nil, nil
-	}
-	var streams []window.Stream
-	var senders []string
-	for _, t := range before.Received {
-		if !t.Paused.On() && t.From != q.Person && len(streams) < mostSentTracks {
-			streams, senders = append(streams, window.Stream{From: t.From, Track: t.Track, Kind: t.Kind}), append(senders, t.From)
-		}
-	}
-	if err := q.read(slices.Compact(slices.Sorted(slices.Values(senders))), q.Reads); err != nil {
-		return nil, err
-	}
-	if !slices.ContainsFunc(streams, func(s window.Stream) bool { return q.Senders[s.From].sendingOf(s).on.Overlap(longest) > connectMs }) {
-		return nil, nil
-	}
-	return []Unserved{{Span: longest, Session: &a.Session, Relay: before.Relay, Unattached: true, Missed: true}}, nil
 }
 
 // NeverConnected reports whether all that was read of a session, up to the last moment of a span, says that its connection was not up and that its relay had never answered.

@@ -99,6 +99,8 @@ type Chronic struct {
 	Permille int64
 	// Uneven says that some rooms had far more of it than others, as when only some people have it.
 	Uneven bool
+	// Inward says that the bouts are those of whole rooms, which lost their senders, and throughout that each period had them.
+	Inward, throughout bool
 	// Control is what the other relays show of the same stretch. It is set by whoever has read them.
 	Control Control
 }
@@ -110,11 +112,14 @@ func (c *Chronic) DuePercent() int {
 }
 
 // ChronicAround returns the worst chronic stretch that holds a second, or nil. Each room has counts for all the seconds that were read.
-func ChronicAround(rooms []Tally, reads Seconds, second int64) (worst *Chronic) {
-	found := BoutsOf(rooms)
+func ChronicAround(rooms []Tally, reads Seconds, second int64) *Chronic {
+	return worstAround(reads, second, BoutsOf(rooms).Chronic)
+}
+
+func worstAround(reads Seconds, second int64, chronicIn func(Seconds) *Chronic) (worst *Chronic) {
 	// The stretches begin at round times, so that the tickets of a storm ask for the same controls.
 	for first := second - second%chronicStep; first+ChronicSeconds > second; first -= chronicStep {
-		c := found.Chronic(Seconds{First: first, Next: first + ChronicSeconds})
+		c := chronicIn(Seconds{First: first, Next: first + ChronicSeconds})
 		if c != nil && (worst == nil || c.Bouts > worst.Bouts) {
 			c.Seconds, worst = c.Seconds.Intersect(reads), c
 		}
@@ -139,10 +144,8 @@ func BoutsOf(rooms []Tally) *Bouts {
 
 // Chronic returns a stretch of ChronicSeconds if most rooms had bouts in it, and each of its periods is Restless. Otherwise it returns nil.
 func (b *Bouts) Chronic(stretch Seconds) *Chronic {
-	for first := stretch.First; first < stretch.Next; first += PeriodSeconds {
-		if !b.Restless(Seconds{First: first, Next: first + PeriodSeconds}) {
-			return nil
-		}
+	if !b.restlessThroughout(stretch) {
+		return nil
 	}
 	c := b.in(stretch)
 	if stat.Percent(c.RoomsHit, c.Rooms) < convictPercent || c.Permille < chronicPermille {
@@ -150,6 +153,15 @@ func (b *Bouts) Chronic(stretch Seconds) *Chronic {
 	}
 	c.Uneven = b.burdensIn(stretch).uneven(int64(c.Bouts))
 	return &c
+}
+
+func (b *Bouts) restlessThroughout(stretch Seconds) bool {
+	for first := stretch.First; first < stretch.Next; first += PeriodSeconds {
+		if !b.Restless(Seconds{First: first, Next: first + PeriodSeconds}) {
+			return false
+		}
+	}
+	return true
 }
 
 // burden is one room's part of a relay's trouble, in people's seconds.
@@ -273,6 +285,9 @@ func (c *Chronic) CompareRates(relay string, tallies []Tally) Control {
 		} else {
 			AddCounts(others, total.Counts)
 		}
+	}
+	if c.Inward {
+		return c.compareInward(own, others)
 	}
 	// One fault that passes must not count for much: here only the median period does, and elsewhere no second for over twice that.
 	var periods []int64

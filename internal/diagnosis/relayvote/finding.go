@@ -46,6 +46,8 @@ type Question struct {
 	Cut bool
 	// Gathering is the time on which healthy clients may not have reported yet. It is empty unless the episode is recent.
 	Gathering clock.Span
+	// Inward, for a survey, says that a sender's packets were lost on their way into the relay.
+	Inward bool
 }
 
 // Reads returns the seconds that the question needs, of the time that its verdict may read.
@@ -84,6 +86,8 @@ type Finding struct {
 	SinglesOut bool
 	// WithBouts counts the rooms in which somebody had a short trouble of their own, during the episode or in the half minute before it.
 	WithBouts int
+	// WithSharedBouts counts those in which most had such a trouble together, as when they lose their sender.
+	WithSharedBouts int
 	// Coincide counts those in which such a trouble began and ended with the episode, to the second. In DarkCoincide of them nothing came at all.
 	Coincide, DarkCoincide int
 	// Witnesses has one for each of the Rooms, sorted by session. Sum is their hash.
@@ -163,6 +167,7 @@ func judgeTable(q Question, table *Table) Finding {
 func (f *Finding) noteBouts(room Tally, episode clock.Span) {
 	bouts := boutsIn(room.Counts)
 	f.WithBouts += min(1, len(bouts))
+	f.WithSharedBouts += min(1, len(boutsIn(asOnePerson(room).Counts)))
 	// A vote is dated to the second, and the end of a loss a little less well than its start.
 	const startMs, endMs = 1200, 1500
 	coincides := func(b bout) bool {

@@ -1,6 +1,7 @@
 package relayvote
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/stat"
@@ -14,6 +15,10 @@ const (
 	newcomersBefore, newcomersAfter = 20, 60
 	// A count is taken over steadySeconds, which is more than most trouble of a person's own lasts, and than it takes to connect.
 	steadySeconds = 10
+	// A change must hold for holdSeconds, so that a report that is dated a second off adds nobody.
+	holdSeconds = 3
+	// Whoever votes that they get nothing for tryingSeconds is no longer just connecting.
+	tryingSeconds = 4
 )
 
 // Newcomers counts those who came to a relay at about one time.
@@ -26,36 +31,63 @@ type Newcomers struct {
 
 // newcomersAround counts them for somebody who tried to connect in some seconds.
 func newcomersAround(rooms []Tally, tried Seconds) (n Newcomers) {
-	until := min(tried.Next, tried.First+newcomersAfter)
+	// An app that gives up and tries again is refused only now and then, so everybody counts who was refused at any time around the attempt.
+	around := Seconds{First: tried.First - newcomersBefore, Next: tried.First + newcomersAfter}
+	refusing := tried.Intersect(around)
 	for _, room := range rooms {
-		before, after := steadyBefore(room, tried.First-newcomersBefore), steadyBefore(room, until)
-		if before.fine == 0 && after.fine == 0 {
-			before = headcount{} // nobody there has been served, however long ago they came
+		if refused, during := refusedIn(room, around); refused > 0 {
+			n.Refused, n.RefusedRooms = n.Refused+refused, n.RefusedRooms+1
+			refusing = Seconds{First: min(refusing.First, during.First), Next: max(refusing.Next, during.Next)}
 		}
+	}
+	// Those who got in before the first was refused, or after the last, may only show that the fault had not begun or was over.
+	for _, room := range rooms {
+		before, after := steadyBefore(room, refusing.First), steadyBefore(room, refusing.Next)
 		grown := after.fine + after.troubled - before.fine - before.troubled
 		n.Served += after.fine
-		n.Admitted += max(0, min(grown, after.fine-before.fine), admittedIn(room.Within(Seconds{First: tried.First, Next: until}).Counts))
-		if refused := min(grown, after.troubled-before.troubled); refused > 0 {
-			n.Refused, n.RefusedRooms = n.Refused+refused, n.RefusedRooms+1
-		}
+		n.Admitted += max(0, min(grown, after.fine-before.fine), admittedIn(room.Within(refusing).Counts))
 	}
 	return n
 }
 
+// refusedIn returns the most of a room's people who were trying in vain at one time in some seconds, and from when to when any were.
+// They are those in lasting trouble whom the room has beyond all who were fine lately, and beyond those who are always in trouble.
+func refusedIn(room Tally, around Seconds) (refused int, during Seconds) {
+	troubled := func(c Counts) int { return c.Total() - int(c[Fine]) }
+	served, always := 0, 0
+	if slices.ContainsFunc(room.Counts, func(c Counts) bool { return c[Fine] > 0 }) {
+		always = leastOf(room.Within(room.Seconds()).Counts, troubled)
+	}
+	lately := room.Within(Seconds{First: around.First - steadySeconds, Next: around.Next})
+	for next := 1; next <= len(lately.Counts); next++ {
+		served = max(served, leastOf(lately.Counts[max(0, next-holdSeconds):next], fineIn))
+		if next < tryingSeconds {
+			continue
+		}
+		trying := lately.Counts[next-tryingSeconds : next]
+		if people := min(leastOf(trying, Counts.Total)-served, leastOf(trying, troubled)-always); people > 0 {
+			during.Next = lately.First + int64(next)
+			refused, during.First = max(refused, people), cmp.Or(during.First, during.Next-tryingSeconds)
+		}
+	}
+	return refused, during
+}
+
+func fineIn(c Counts) int { return int(c[Fine]) }
+
+func leastOf(counts []Counts, of func(Counts) int) int {
+	return of(slices.MinFunc(counts, func(a, b Counts) int { return of(a) - of(b) }))
+}
+
+func mostOf(counts []Counts, of func(Counts) int) int {
+	return of(slices.MaxFunc(counts, func(a, b Counts) int { return of(a) - of(b) }))
+}
+
 // admittedIn counts those who joined a room and were fine, one by one, as in a busy room those who leave hide them from its size.
 func admittedIn(counts []Counts) (admitted int) {
-	// A count must hold for three seconds, and so must the one before it. A report that is dated a second off then adds nobody.
-	const holds = 3
-	least := func(counts []Counts, of func(Counts) int) int {
-		return of(slices.MinFunc(counts, func(a, b Counts) int { return of(a) - of(b) }))
-	}
-	most := func(counts []Counts, of func(Counts) int) int {
-		return of(slices.MaxFunc(counts, func(a, b Counts) int { return of(a) - of(b) }))
-	}
-	fine := func(c Counts) int { return int(c[Fine]) }
-	for i := holds; i+holds <= len(counts); i++ {
-		before, after := counts[i-holds:i], counts[i:i+holds]
-		admitted += max(0, min(least(after, fine)-most(before, fine), least(after, Counts.Total)-most(before, Counts.Total)))
+	for i := holdSeconds; i+holdSeconds <= len(counts); i++ {
+		before, after := counts[i-holdSeconds:i], counts[i:i+holdSeconds]
+		admitted += max(0, min(leastOf(after, fineIn)-mostOf(before, fineIn), leastOf(after, Counts.Total)-mostOf(before, Counts.Total)))
 	}
 	return admitted
 }

@@ -22,6 +22,9 @@ func (q Question) Surveyed(verdictReads clock.Span) Seconds {
 // SurveyOf answers a question from the tallies of the seconds that are Surveyed.
 func SurveyOf(q Question, reads Seconds, tallies []Tally) Survey {
 	rooms, episode := Sum(tallies, reads), SecondsOver(q.Episode)
+	if q.Inward {
+		return Survey{Chronic: inwardAround(rooms, reads, episode.First)}
+	}
 	return Survey{Chronic: ChronicAround(rooms, reads, episode.First), Newcomers: newcomersAround(rooms, episode)}
 }
 

@@ -143,16 +143,21 @@ func affected(c Counts, vote Vote) int {
 	return int(c[Hit])
 }
 
-// eachSecond visits the seconds in which a room has reports. For a troubled one, onset is the second
+// eachSecond visits the seconds in which a room votes. For a troubled one, onset is the second
 // in which the room was first troubled after it was last fine. It is negative if the room is fine, or has not been.
+//
+// A room has no vote while only people who came later are in trouble, and all whom the relay was serving are still fine.
+// They never connected, which one firewall does to many rooms at once. Package rules compares those with other newcomers.
 func eachSecond(counts []Counts, visit func(i, onset int)) {
-	onset, wasFine := -1, false
+	onset, wasFine, served := -1, false, 0
 	for i, c := range counts {
 		switch {
 		case c == Counts{}:
 			continue
 		case !troubled(c):
-			onset, wasFine = -1, true
+			onset, wasFine, served = -1, true, mostOf(counts[max(0, i-holdSeconds+1):i+1], fineIn)
+		case served > 0 && fineIn(c) >= served:
+			continue
 		case wasFine:
 			onset, wasFine = i, false
 		}

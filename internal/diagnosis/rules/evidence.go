@@ -103,6 +103,8 @@ func (f *finding) notSender() string {
 		return "The sender's packets reached this person's device."
 	case others.spared > 0 && !others.atLeast(wholePercent):
 		return fmt.Sprintf("%s of %s other viewers got the same sender well at that time.", number(others.spared), number(others.hit+others.spared))
+	case f.rule == ruleChronicInward:
+		return "The senders of the relay's other rooms were lost in the same way at other moments, and those on other relays were not."
 	case t.sender.Clean(t.HarmPercent):
 		return "The sender's own reports show no loss on the way to their relay."
 	case t.relaysLoss:
@@ -170,7 +172,7 @@ func (f *finding) relayUnproven() bool { return f.Cause == verdict.Uplink && f.s
 func (f *finding) notViewer() string {
 	t := f.facts
 	switch others := t.count(t.From, anywhere); {
-	case f.rule.name == ruleChronic.name:
+	case f.rule == ruleChronic:
 		return "The others on the same relay had the same trouble at other moments, and those on other relays did not."
 	case f.rule.name == ruleRefused.name:
 		return othersRefusedToo

@@ -134,6 +134,18 @@ func peersLostTouch(f *facts) bool {
 	return deaf.hit > 1 && deaf.most()
 }
 
+// allPeersCutOff: the relay answered none of the others in the room either, as when it drops that one room. Its other rooms say nothing of that.
+func allPeersCutOff(f *facts) bool {
+	peers := f.peerLinks(f.sender.Relay)
+	return len(peers) > 0 && !slices.ContainsFunc(peers, func(p episode.PeerLink) bool { return answered(p.Answers) || p.Due < 1000*tellingAnswers })
+}
+
+var ruleNobodyAnswered = rule{
+	name:     ruleOneCall.name,
+	sentence: "Inconclusive: either {suspects}, because {sender} and the others in the room on that relay all stopped hearing from it, as they also would behind one network.",
+	missing:  ruleOneCall.missing,
+}
+
 // sendersViewersLostItFirst: by an audience's counts, those on the sender's relay had lost the stream for seconds while the others still got it.
 // So that relay's fault let the stream through to them, and another may have stopped it.
 func sendersViewersLostItFirst(f *facts) bool {

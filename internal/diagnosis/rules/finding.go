@@ -23,6 +23,8 @@ type finding struct {
 	sign sign
 	// capped says that the sender's own reports show a cap, which is blamed on the uplink with no such sign.
 	capped bool
+	// strangersRefused says that the viewer never connected, and nor did people on other networks.
+	strangersRefused bool
 	// turnouts counts those compared, once the witnesses have been called.
 	turnouts []window.Turnout
 }
@@ -161,6 +163,7 @@ func (f *finding) decide() {
 	if f.result, f.sign = f.facts.decide(), noSign; f.Cause == verdict.Uplink {
 		f.sign, f.capped = f.facts.signOfWork(), capShows(f.facts)
 	}
+	f.strangersRefused = viewerNeverConnected(f.facts) && refusedOnSeveralNetworks(f.facts)
 	if f.rule == ruleStalled && f.sign == noSign {
 		f.sign = answeredPeers
 	}
@@ -306,7 +309,7 @@ func (f *finding) yieldsTo(other *finding) bool {
 		// A person's own reports date a fault more exactly than their audience's counts, which acquitted the relay.
 		return ownTicket(f.facts) && accused.rule == ruleRelayRooms && accused.Blame == rival(f.facts) && viewerLostOwnPackets(other.facts)
 	}
-	return cost > own && (other.rule == ruleContested || other.branch == branchChronic)
+	return cost > own && (other.rule == ruleContested || other.branch == branchChronic || other.branch == branchChronicInward)
 }
 
 // precedence says which of a fault's findings speaks for it.

@@ -1,8 +1,35 @@
 package rules
 
-import "example.com/freezeframe/internal/diagnosis/verdict"
+import (
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/window"
+)
 
 // Facts about a background tab's long reports. Package episode says how the neighbours date them.
+
+// outcomesInTime returns a group's outcomes. The witnesses of an undated episode are asked about all of its report's time,
+// so those who were hit count as having shared it only if many were hit at one moment. Otherwise each had trouble of their own.
+func outcomesInTime(g *episode.Group) []window.Outcome {
+	if !g.Episodes[0].Undated() {
+		return g.Answer.Outcomes
+	}
+	near, elsewhere := g.HitAtOneTime()
+	outcomes := slices.Clone(g.Answer.Outcomes)
+	for i := range outcomes {
+		o := &outcomes[i]
+		if onNear := o.Relay == g.Probe.Near; onNear && !near || !onNear && !elsewhere {
+			o.Classes[window.Partly], o.Starved = o.Classes[window.Partly]+hitIn(o), 0
+			o.Classes[window.Later], o.Classes[window.Already], o.Classes[window.Together] = 0, 0, 0
+		}
+	}
+	return outcomes
+}
+
+// undated: it lies somewhere in a long report. The sender's account of all that time says little of the seconds in question.
+func undated(f *facts) bool { return f.Undated() }
 
 // leftOver: it is what the neighbours' losses leave unexplained of such a report.
 func leftOver(f *facts) bool { return f.LeftOver() }
@@ -32,6 +59,11 @@ var (
 	ruleWorseUndated = rule{
 		name:     ruleUndated.name,
 		sentence: "Inconclusive: either {suspects}, because {viewer}'s app was in the background, and its long report has a worse loss than the one that others shared, which may have been in this span.",
+		missing:  ruleUndated.missing,
+	}
+	ruleLongReport = rule{
+		name:     ruleUndated.name,
+		sentence: "Inconclusive: either {suspects}, because {viewer}'s long report does not say when they lost {sender}'s {media}, and others had trouble at some time in it.",
 		missing:  ruleUndated.missing,
 	}
 	ruleCutByReport = rule{

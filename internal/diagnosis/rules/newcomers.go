@@ -1,6 +1,9 @@
 package rules
 
 import (
+	"slices"
+
+	"example.com/freezeframe/internal/diagnosis/cohort"
 	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/diagnosis/verdict"
@@ -15,26 +18,55 @@ func viewerNeverConnected(f *facts) bool {
 	return f.Viewer != nil && episode.NeverConnected(f.Viewer, f.Span)
 }
 
+// refusedPeers returns the sampled others on the viewer's relay, and those of them whose connections had never come up either.
+func (f *facts) refusedPeers() (all, refused []episode.PeerLink) {
+	all = slices.DeleteFunc(slices.Clone(f.peersOn(f.Link.Relay)), func(p episode.PeerLink) bool { return p.Session.Participant == f.viewer })
+	return all, slices.DeleteFunc(slices.Clone(all), func(p episode.PeerLink) bool { return !p.NeverConnected() })
+}
+
+// onlyNewcomersWereHit: those who were hit with the viewer had never connected either, and may be behind the same firewall.
+func onlyNewcomersWereHit(f *facts) bool {
+	all, refused := f.refusedPeers()
+	return votes{len(refused), len(all) - len(refused)}.most()
+}
+
+// refusedOnSeveralNetworks: by their tags, several of those are on other networks than the viewer.
+func refusedOnSeveralNetworks(f *facts) bool {
+	own := f.Viewer.Session.Tags.Get(cohort.NetworkTag)
+	if own == "" {
+		return false
+	}
+	_, refused := f.refusedPeers()
+	strangers := slices.DeleteFunc(refused, func(p episode.PeerLink) bool {
+		network := p.Session.Tags.Get(cohort.NetworkTag)
+		return network == "" || network == own
+	})
+	return len(strangers) > 1
+}
+
 // senderAnsweredInVain: the sender's connection was down, and stayed so while the relay answered its checks. So their line carried packets both ways.
 func senderAnsweredInVain(f *facts) bool {
 	return f.sender.CutOff && episode.AnsweredInVain(f.search.Senders[f.From].SessionAt(f.Span), f.Span)
 }
 
 // shutOutPercent of a relay's newcomers are all of them, give or take those who came just before or after its fault.
-const shutOutPercent = 90
+// Counts take some who were only slow for admitted, so the relay stays a suspect from mostlyShutOutPercent on.
+const shutOutPercent, mostlyShutOutPercent = 90, 66
 
 // judgeNewcomers returns what a relay's newcomers make of one who could not connect to it: the relay's blame, a doubt,
 // or the zero result if they leave the person's own network to blame. The person is among them.
-func (q *evaluation) judgeNewcomers(attempt relayvote.Question, n relayvote.Newcomers, network verdict.Blame) (result, error) {
+// Strangers says that some of the refused are known to be on different networks.
+func (q *evaluation) judgeNewcomers(attempt relayvote.Question, n relayvote.Newcomers, network verdict.Blame, strangers bool) (result, error) {
 	refused, relay := votes{n.Refused, n.Admitted}, relayBlame(attempt.Relay)
-	if refused.hit < 2 || !refused.atLeast(shutOutPercent) {
+	if refused.hit < 2 || !refused.atLeast(mostlyShutOutPercent) {
 		return result{}, nil
 	}
 	doubt := result{Blame: verdict.Blame{Side: verdict.Inconclusive}, branch: "few-newcomers-refused", rule: ruleFewRefused, suspects: []verdict.Blame{relay, network}}
-	// One company's firewall can stand before all of a room, and before some people in several. It does not keep out most of a relay's.
+	// One school's firewall can stand before all who come to many rooms at the bell, so their number alone shows little.
+	// It does not stand before people on other networks, nor before everybody whom a relay has.
 	several := n.RefusedRooms >= episode.Several && n.Refused >= crowd
-	beyondOneCompany := n.Refused >= beyondProvider && n.RefusedRooms >= crowd || votes{n.Refused, n.Served}.atLeast(wholePercent)
-	if !several || !beyondOneCompany {
+	beyondOneSchool := strangers || n.Served == 0 || n.Refused >= multitude && n.RefusedRooms >= beyondProvider
+	if !several || !beyondOneSchool || !refused.atLeast(shutOutPercent) {
 		return doubt, nil
 	}
 	controls, err := q.further.everyRelay.Compare(attempt)
@@ -60,7 +92,7 @@ func (q *evaluation) heedNewcomers(u *episode.Unserved, network verdict.Blame) (
 		// Those who connect to a room that waits for its host have no vote, so all whom the refused cannot account for may have got in.
 		n.Admitted += max(0, q.audience-n.Refused)
 	}
-	return q.judgeNewcomers(attempt, n, network)
+	return q.judgeNewcomers(attempt, n, network, false)
 }
 
 const othersRefusedToo = "The others who came to the same relay then could not connect either."
@@ -84,6 +116,11 @@ var (
 		name:     ruleHandshake.name,
 		sentence: "Inconclusive: either relay {here} or {viewer}'s network, because the relay answered their checks, and their connection to it stayed down all the same.",
 		missing:  ruleHandshake.missing,
+	}
+	ruleNewcomerUnwitnessed = rule{
+		name:     ruleDisconnected.name,
+		sentence: "Inconclusive: either relay {here} or {viewer}'s network, because their connection never came up, and the others in the room had another fault then.",
+		missing:  ruleDisconnected.missing,
 	}
 	ruleFewRefused = rule{
 		name:     ruleDisconnected.name,

@@ -41,8 +41,8 @@ func (q *evaluation) explainNothing(v *verdict.Verdict, listed int) (verdict.Wit
 			return verdict.WitnessSum{}, err
 		}
 		words = []string{"{unserved}", seconds(unserved.Span.Length()), "{here}", unserved.Relay, "{relay}", unserved.Relay}
-		if unserved.Awaited != nil {
-			name := cmp.Or(unserved.Awaited.Session.Name, unserved.Awaited.Session.Participant)
+		if from := cmp.Or(unserved.Awaited, unserved.Unforwarded); from != nil {
+			name := cmp.Or(from.Session.Name, from.Session.Participant)
 			words = append(words, "{Sender}", name, "{sender}", name, "{presenter}", "the presenter")
 		}
 	case q.Garbled:
@@ -71,7 +71,7 @@ func (q *evaluation) explainNothing(v *verdict.Verdict, listed int) (verdict.Wit
 		r, c = ruleIllegible, counselInconclusive
 	case q.FrozeUnbooked():
 		r, c = ruleFreezesUncounted, counselInconclusive
-	case q.Undated:
+	case q.Undated, q.LostPacketsInBackground():
 		r, c = ruleUndated, counselInconclusive
 	case q.Misdated:
 		r, c = ruleMisdated, counselInconclusive
@@ -182,6 +182,9 @@ func (q *evaluation) blameUnserved(v *verdict.Verdict, u *episode.Unserved, netw
 		return ruleUnattached, counselInconclusive
 	}
 	v.Suspects = []verdict.Blame{relayBlame(u.Relay), {Side: verdict.Viewer, Cause: verdict.Device, Culprit: q.Person}}
+	if u.Unforwarded != nil {
+		return ruleUnforwarded, counselInconclusive
+	}
 	return ruleUnserved, counselInconclusive
 }
 
@@ -189,6 +192,11 @@ var (
 	ruleDeadCamera = rule{
 		name:     ruleUnserved.name,
 		sentence: "Inconclusive: {sender}'s camera was on and made no picture, and nothing shows whether it had failed or nobody was asking for it.",
+		missing:  ruleUnserved.missing,
+	}
+	ruleUnforwarded = rule{
+		name:     ruleUnserved.name,
+		sentence: "Inconclusive: for {unserved} {viewer}'s reports list no stream, while {sender}, whom they had been getting, went on sending.",
 		missing:  ruleUnserved.missing,
 	}
 	ruleThrownOut = rule{

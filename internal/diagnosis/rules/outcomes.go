@@ -86,7 +86,7 @@ func (q *evaluation) outcomesOf(g *episode.Group, draw tilt) *outcomes {
 	of := func(from string) *senderOutcomes {
 		return remembered(all.bySender, from, func(string) *senderOutcomes { return new(senderOutcomes) })
 	}
-	for rest := draw.apply(g.Answer.Outcomes); len(rest) > 0; {
+	for rest := draw.apply(outcomesInTime(g)); len(rest) > 0; {
 		n := 1
 		for n < len(rest) && rest[n].From == rest[0].From {
 			n++

@@ -38,6 +38,9 @@ func (q *evaluation) heedSurveys(findings []*finding) error {
 	if err := q.heedMoves(findings); err != nil || q.Person == "" {
 		return err // a room's shared episodes are those that hit people together
 	}
+	if err := q.heedWaysIn(findings); err != nil {
+		return err
+	}
 	findings = slices.DeleteFunc(slices.Clone(findings), func(f *finding) bool {
 		worthASurvey := f.restsOnOwnLine() && (mayBeOneOfManyBouts(f.facts) || viewerNeverConnected(f.facts))
 		return !worthASurvey
@@ -59,7 +62,7 @@ func (q *evaluation) heedSurveys(findings []*finding) error {
 		at := slices.Index(subjects, f.facts.subject(f.facts.Link.Relay))
 		switch s := &surveys[at]; {
 		case viewerNeverConnected(f.facts):
-			found, err := q.judgeNewcomers(questions[at], s.Newcomers, viewersDownlink(f.facts))
+			found, err := q.judgeNewcomers(questions[at], s.Newcomers, viewersDownlink(f.facts), f.strangersRefused)
 			if err != nil {
 				return err
 			}

@@ -11,6 +11,7 @@ var uplinkSuspect = suspect{part: sendersUplink, cleared: allOf(otherRoomsSuffer
 	{"other-senders-unheard", ruleSenderUnheard, localRelay, hidden(restsOnSendersLost, othersAwaited)},
 	{"loss-not-booked", ruleSenderUnheard, downlink, hidden(not(senderClean), nobodyGotItWhole, not(viewersOwnWayFailed), alone, not(allOf(outage, senderSteady, not(brief))))},
 	{"long-report-ends-in-it", ruleCutByReport, localRelay, hidden(cutByItsReport, blamesSendersRelay, everybodyHit)},
+	{"long-report-blurs-the-sender", ruleLongReport, localRelay, hidden(undated, blamesSendersRelay, everybodyHit)},
 	{"loss-not-counted", ruleDenied, anyRelay, unless(senderHidNoLoss, restsOnSenderAlone)},
 	// Some relays count a loss only if sending it again failed, which hides all that of a sender without speech.
 	{"loss-may-be-repaired", ruleDenied, localRelay, hidden(restsOnSendersCount, not(senderHasVoice), not(outage), not(pictureStopped),
@@ -92,6 +93,7 @@ var sendersRelaySuspect = suspect{part: sendersRelay, marks: []mark{
 		allOf(not(senderClean), not(senderBackedOff), anyOf(justBegun, allOf(heldNotLost, not(senderQueued))))))},
 	{"loss-may-be-mirrored", ruleMirrored, uplink, seen(lossMayBeMirrored, not(speechOnly))},
 	{"its-viewers-lost-touch", ruleSenderApart, uplink, seen(outage, not(sendersRelayServedOthers), not(otherRoomsClearSendersRelay), peersLostTouch)},
+	{"nobody-was-answered", ruleNobodyAnswered, uplink, seen(outage, senderUnanswered, not(sendersRelayServedOthers), allPeersCutOff)},
 	{"dropped-only-bursts", ruleBursts, uplink, seen(senderLostOnlyBursts, anyOf(neighbourLostOnlyBursts, sendersRelaysRoomsSuffered))},
 	{"picture-lost-on-the-way-in", ruleSenderTroubled, downlink, seen(bothEndsLostOnlyPicture)},
 	{"bursts-lost-on-the-way-in", ruleSenderTroubled, localRelay | downlink | audienceLinks, seen(blamesBeyondLostBursts, sendersRelayNamed)},

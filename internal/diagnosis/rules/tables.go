@@ -31,6 +31,11 @@ var viewerTable = slices.Concat(
 		{"moved-onto-failing-relay", all{viewerArrived, otherRoomsConvictViewersRelay}, blame(viewersRelay), ruleRelayRooms},
 		{"own-line-among-many", all{troubleWasWidespread, not(severalHit), viewersOwnWayFailed, lostMoreOnTheWayDown}, blame(viewersDownlink), ruleWidespread},
 	}}},
+	// Whoever never connected lost nothing to a sender. And others who never did may be behind the same firewall, however many they are.
+	table{{all{viewerNeverConnected}, []row{
+		{"only-newcomers-hit", all{anyOf(everybodyHit, wholeRelayHit), onlyNewcomersWereHit, not(otherRoomsConvictViewersRelay)}, either(viewersRelay, viewersDownlink), ruleFewRefused},
+		{"newcomer-beside-another-fault", all{everybodyHit, hitOnSeveralRelays, not(otherRoomsConvictViewersRelay)}, either(viewersRelay, viewersDownlink), ruleNewcomerUnwitnessed},
+	}}},
 	senderDevice, upstream,
 	table{
 		// Witnesses whose browsers count little can seem spared by a fault that the sender's own reports prove.

@@ -50,7 +50,7 @@ func (f *facts) elsewhere() votes { return f.count(f.From, beside(f.Link.Relay))
 // withPartly adds the witnesses who had trouble for only some of the episode, if that shows them to be spared.
 // Steady says that the fault was too even for anyone behind it to miss most of it by luck.
 func (f *facts) withPartly(v votes, fates [window.Classes]int, steady bool) votes {
-	long := f.CoreSpan().Length() >= episode.LongMs
+	long := f.CoreSpan().Length() >= episode.LongMs || undated(f)
 	switch {
 	case f.severe() && (f.Outage || v.hit == 0 || long):
 		v.spared += fates[window.Partly] + fates[window.Grazed]

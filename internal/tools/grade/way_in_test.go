@@ -1,0 +1,106 @@
+package grade
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"example.com/freezeframe/internal/diagnosis/incident"
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/knownbug"
+	"example.com/freezeframe/internal/query/offline"
+	"example.com/freezeframe/internal/tools/sim/scenario"
+)
+
+// Each kind draws its sizes, shares and lengths by the seed. See journal/way-in-and-background.md for many seeds.
+func TestFaultsOnTheWayInAndInBackgroundTabsBlameNobodyElse(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		kind string
+		seed uint64
+		// side is the true one, and named the least percentage of its tickets that must name the culprit.
+		side  verdict.Side
+		named int
+	}{
+		{"relay-drops-senders-in-turn", 1, verdict.Relay, 0},
+		{"relay-drops-senders-in-turn", 12, verdict.Relay, 0},
+		{"uplinks-chronic", 2, verdict.Sender, 80},
+		{"relay-drops-a-room", 1, verdict.Relay, 0},
+		{"relay-drops-a-room", 3, verdict.Relay, 0},
+		{"joins-time-out", 3, verdict.Relay, 0},
+		{"joins-time-out", 13, verdict.Relay, 0},
+		{"school-cannot-connect", 8, verdict.Viewer, 0},
+		{"background-reconnects", 1, verdict.Relay, 0},
+		{"background-join-fails", 39, verdict.Viewer, 0},
+		{"background-shared-fault", 1, verdict.Sender, 0},
+	} {
+		t.Run(fmt.Sprint(c.kind, "-", c.seed), func(t *testing.T) {
+			t.Parallel()
+			owed, named := 0, 0
+			for _, a := range holdTrial(t, kindsOf(t, c.kind)[0], c.seed).answers {
+				if a.Side != verdict.Inconclusive && !right(&a.truth, a.Verdict) {
+					t.Errorf("the truth is %v: %v", a.truth.Blame, &a)
+				}
+				if a.truth.Side == string(c.side) {
+					if owed++; a.Side == c.side {
+						named++
+					}
+				}
+			}
+			t.Logf("%d of %d tickets name the culprit", named, owed)
+			if owed == 0 || 100*named < c.named*owed {
+				t.Fail()
+			}
+		})
+	}
+}
+
+func TestAFaultOnTheWayInOpensNoIncidentOfAnInnocent(t *testing.T) {
+	t.Parallel()
+	for name, innocent := range map[string]verdict.Side{
+		"model-school-cannot-connect": verdict.Relay, "model-relay-drops-senders-in-turn": verdict.Sender, "model-relay-drops-one-call": verdict.Sender,
+	} {
+		path := filepath.Join("testdata/cases", name, "recording.jsonl.gz")
+		recording, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		rooms := offline.New(offline.Options{})
+		if err := rooms.Load(t.Context(), path, bytes.NewReader(recording)); err != nil {
+			t.Fatal(err)
+		}
+		found, err := rooms.Incidents(t.Context(), &incident.Filter{Span: clock.Always, Limit: math.MaxInt})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, i := range found {
+			if i.Side == innocent {
+				t.Errorf("%s: %s", name, i.Sentence)
+			}
+		}
+	}
+}
+
+func TestARelayThatDropsTheSendersOfManyRoomsInTurnIsBlamed(t *testing.T) {
+	t.Parallel()
+	sheet, err := Seeds(t.Context(), Plan{Kinds: kindsOf(t, "relay-drops-senders-in-turn"), FirstSeed: 7, Seeds: 1, FinalOnly: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if total := sheet.Total(); total.Right.Percent() < 90 {
+		t.Errorf("%d of %d verdicts are right", total.Right.Count, total.Right.Of)
+	}
+}
+
+// Most of its rooms have several senders. A viewer who loses one of them still votes that they are fine.
+func TestARelayThatDropsTheSendersOfPanelsInTurnIsNotTakenForTheirUplinks(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expect(t, "sender uplink") {
+		return
+	}
+	holdRightOrInconclusive(t, kindsOf(t, "relay-drops-senders-in-turn")[0].Build(10, scenario.Options{Rooms: scenario.MinRooms}), &Plan{FinalOnly: true})
+}
