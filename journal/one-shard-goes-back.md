@@ -50,3 +50,5 @@ The lanes that are made after a vouch or a restore have ids of six or seven byte
 
 A vouch before the upgrade to cluster version 8 is complete is not mended, as 5.0.0 applies the same log.
 If all founding shards go back together, as among three nodes, none remembers a sign-out that only the lost copies had.
+
+If a false vouch revives an erased room and a later meeting joins it, the repeat takes only the erased meeting's names. Its sessions and reports share a lane, and so windows and votes, with the later one's. Parting them would mean giving every room a new lane for its first newcomer after any vouch, true ones included, as 3.0.0 did after a restore. I did not build that. `TestAMeetingThatAFalseVouchRevivedGoesThoughALaterOneHasJoinedIt` shows the case.

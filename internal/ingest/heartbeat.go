@@ -190,7 +190,7 @@ func (q *queue) sendHeartbeat(ctx context.Context, beat *command.Heartbeat) {
 	}
 }
 
-// Beat sends heartbeats until ctx ends, and then says goodbye. End it once the gateway has sent its clients away.
+// Beat sends heartbeats until ctx ends, and then says that the gateway is shut. End it once the gateway has sent its clients away.
 // shut reports whether the gateway is failing clients that it cannot name.
 func (b *Batcher) Beat(ctx context.Context, shut func() bool) {
 	var sending sync.WaitGroup
@@ -208,13 +208,12 @@ func (b *Batcher) Beat(ctx context.Context, shut func() bool) {
 			}
 		}
 	}
-	sending.Wait() // or one could overtake its goodbye
+	sending.Wait() // or one could overtake the last
+	// Some clients may know no other gateway, and any shard may have such a client yet to come. So a stop is no goodbye.
 	for _, q := range b.allQueues() {
-		if q.isKnown() {
-			sending.Go(func() {
-				q.sendHeartbeat(outlasting, &command.Heartbeat{Gateway: b.options.Gateway, Condition: watermark.Leaving})
-			})
-		}
+		sending.Go(func() {
+			q.sendHeartbeat(outlasting, &command.Heartbeat{Gateway: b.options.Gateway, Condition: watermark.Shut})
+		})
 	}
 }
 
@@ -228,12 +227,6 @@ func (b *Batcher) introduce() {
 			q.mu.Unlock()
 		}
 	}
-}
-
-func (q *queue) isKnown() bool {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	return q.pulse.known
 }
 
 func (b *Batcher) allQueues() []*queue {

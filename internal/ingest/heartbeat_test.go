@@ -75,7 +75,6 @@ func TestWhatHeartbeatsCost(t *testing.T) {
 		r.wantTold(watermark.Serving, watermark.Leaving)
 
 		time.Sleep(10 * time.Minute)
-		r.stop()
 		r.wantTold()
 		if others := r.shards.Heartbeats(anna.Shard + 1); len(others) != 1 {
 			r.Errorf("a shard with no session here got %v", others)
@@ -117,8 +116,20 @@ func TestAGatewayTellsAShardWhenItDoesNotServe(t *testing.T) {
 		r.want(r.save(anna, reports("a", 1, 1)), apierr.Overloaded)
 		r.wantTold(watermark.Swamped)
 
+	})
+}
+
+// A shard runs the clock of a gateway that has said goodbye, so the reports of a client that knows no other would be late.
+func TestAGatewayThatStopsHasEveryShardWaitForItsClients(t *testing.T) {
+	runBeating(t, ingest.Options{}, func(r beating) {
+		r.want(r.save(anna, reports("a", 0, 1)), "")
+		time.Sleep(10 * time.Second)
 		r.stop()
-		r.wantTold(watermark.Leaving)
+		for _, shard := range []uint32{anna.Shard, anna.Shard + 1} {
+			if beats := r.shards.Heartbeats(shard); beats[len(beats)-1].Condition != watermark.Shut {
+				r.Errorf("shard %d was told %v", shard, beats)
+			}
+		}
 	})
 }
 

@@ -34,4 +34,4 @@ On real processes with an allowance of 5 s, an edge was dead for 30 s as three c
 
 **Cost.** For ten minutes after a gateway fails, or until it is back, a room with a session that never comes is held for 252 s in place of 132, and so are the relays: `TestAMissingGatewayAddsOneLapseToTheWaitForASessionThatNeverComes`. A shard's state has one more clock meanwhile.
 
-**What is left.** A failure takes 3 to 5 s to find. A gateway that said goodbye is not missing, so a client that knows no other is not awaited beyond its allowance.
+**What is left.** A failure takes 3 to 5 s to find. A gateway that was stopped in good order was not missing until [a later fix](edge-says-goodbye.md).

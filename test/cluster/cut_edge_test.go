@@ -62,7 +62,7 @@ func failGateways(c *cluster) *failedGateways {
 
 // othersLag fails unless the rooms of the other edges are final, have passed a time, and are within some ms of the clock's watermark.
 func (f *failedGateways) othersLag(passed, within int64) error {
-	for _, edge := range []int{healthyEdge, stoppedEdge, restartedEdge} {
+	for _, edge := range []int{healthyEdge, restartedEdge} {
 		clocks := max(f.over.verdictAt(f.Client).Watermark-within, passed)
 		if v := f.rooms[edge].verdictAt(f.Client); v.Watermark < clocks || v.Status != verdict.Final {
 			return fmt.Errorf("%s is %d ms behind the clock's watermark, and its verdict is %s", f.rooms[edge].id, clocks-v.Watermark, v.Status)
@@ -78,12 +78,13 @@ func TestAGatewaysFailureDelaysOnlyTheRoomsOfItsSessions(t *testing.T) {
 	f.Kill(1 + hungEdge)
 	eventually(t, "the other rooms", func() error { return f.othersLag(f.cut, 0) })
 	// That took over four allowances.
-	held := f.rooms[hungEdge]
-	if v := held.verdictAt(f.Client); v.Status != verdict.Provisional {
-		t.Errorf("while its edge is out of reach, the verdict is %s: %s", v.Status, v.Sentence)
+	for _, held := range []*room{f.rooms[hungEdge], f.rooms[stoppedEdge]} {
+		if v := held.verdictAt(f.Client); v.Status != verdict.Provisional {
+			t.Errorf("while its edge is out of reach, the verdict on %s is %s: %s", held.id, v.Status, v.Sentence)
+		}
+		held.send(anna, freezeAt-10, roomSeconds)
+		held.final()
 	}
-	held.send(anna, freezeAt-10, roomSeconds)
-	held.final()
 }
 
 // pauses returns the first node's count of the ticks at which the allowance stood for a reason.

@@ -47,7 +47,7 @@ type fault int
 
 const (
 	noFault fault = iota
-	// The next five strike one gateway. A stop is a death with a goodbye, and a refusal is of registrations.
+	// The next five strike one gateway. A stop is a death that is announced, and a refusal is of registrations.
 	death
 	stop
 	cutOff
@@ -240,11 +240,11 @@ func (m *model) beat(g *modelGateway, s *rigShard) {
 	q.toldAt, q.waiting, q.left = m.now, nil, beat.Condition == watermark.Leaving && !result.KeepBeating
 }
 
-// sayGoodbye tells every shard that can hear it.
-func (m *model) sayGoodbye(gateway uint64) {
+// tellAll tells every shard that can hear it.
+func (m *model) tellAll(gateway uint64, condition watermark.Condition) {
 	for _, s := range m.shards {
 		if m.takesWrites(s.id) {
-			s.do(command.KindHeartbeat, &command.Heartbeat{Gateway: gateway, Condition: watermark.Leaving})
+			s.do(command.KindHeartbeat, &command.Heartbeat{Gateway: gateway, Condition: condition})
 		}
 	}
 }
@@ -254,7 +254,7 @@ func (m *model) strike() {
 	for _, g := range m.gateways {
 		if g.fault == crashLoop && (m.now-g.since)%crashEvery == crashEvery/2 {
 			m.runs++
-			m.sayGoodbye(watermark.GatewayID(g.name, 2*m.runs))
+			m.tellAll(watermark.GatewayID(g.name, 2*m.runs), watermark.Leaving)
 		}
 		if g.fault == noFault || m.now < g.until {
 			continue
@@ -281,7 +281,7 @@ func (m *model) strike() {
 	case kind < allDown && g.fault == noFault:
 		g.fault, g.since, g.until = kind, m.now, until
 		if kind == stop {
-			m.sayGoodbye(g.id)
+			m.tellAll(g.id, watermark.Shut)
 		}
 		if kind == brokenLink {
 			g.lost = uint32(m.faults.IntN(len(m.shards)))

@@ -19,6 +19,7 @@ import (
 	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/server/erasure"
 	"example.com/freezeframe/internal/server/node"
+	"example.com/freezeframe/report"
 )
 
 // After a power cut, one node is empty and one stays away. The operator vouches for both that run, and is told to start the third.
@@ -110,6 +111,25 @@ func TestNothingErasedIsServedBeforeTheNodeThatAFalseVouchLeftOutReturns(t *test
 	defer bringBack()
 	if text := c.text("erased-room"); text != "" {
 		t.Errorf("the erased room is served: %s", text)
+	}
+}
+
+// The two meetings share a lane, and the later one must not be lost. See journal/one-shard-goes-back.md.
+func TestAMeetingThatAFalseVouchRevivedGoesThoughALaterOneHasJoinedIt(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expect(t, "the erased session is served") {
+		return
+	}
+	c := start(t, 1, node.Config{})
+	anna := annaIn("a")
+	c.send("7731", anna)
+	at := c.listLostErasure("7731", func(at int64) []command.ErasedSession {
+		return []command.ErasedSession{tombstone.Describe("7731", &anna, at)}
+	}, nil)
+	c.send("7731", report.Session{ID: "next", Participant: "u-next", JoinedAt: at + 1})
+	check(t, c.nodes[0].Eraser.Redo(c.ctx, new(erasure.Statements), true))
+	if text := c.text("7731"); strings.Contains(text, anna.Participant) {
+		t.Errorf("the erased session is served: %s", text)
 	}
 }
 
