@@ -78,11 +78,17 @@ func TestAGatewaysFailureDelaysOnlyTheRoomsOfItsSessions(t *testing.T) {
 	f.Kill(1 + hungEdge)
 	eventually(t, "the other rooms", func() error { return f.othersLag(f.cut, 0) })
 	// That took over four allowances.
-	for _, held := range []*room{f.rooms[hungEdge], f.rooms[stoppedEdge]} {
+	heldRooms := []*room{f.rooms[hungEdge], f.rooms[stoppedEdge]}
+	for _, held := range heldRooms {
 		if v := held.verdictAt(f.Client); v.Status != verdict.Provisional {
 			t.Errorf("while its edge is out of reach, the verdict on %s is %s: %s", held.id, v.Status, v.Sentence)
 		}
+	}
+	// They share a relay, so each verdict waits for both.
+	for _, held := range heldRooms {
 		held.send(anna, freezeAt-10, roomSeconds)
+	}
+	for _, held := range heldRooms {
 		held.final()
 	}
 }
