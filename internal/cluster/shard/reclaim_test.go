@@ -54,7 +54,7 @@ func (r *rig) reclaim(t *testing.T, home *rigShard, reached ...*rigShard) (disow
 }
 
 // seat registers a session of "room" wherever its home says.
-func (r *rig) seat(one report.Session) (command.Address, command.Room) {
+func (r *rig) seat(one report.Session) command.Address {
 	home := r.shardOf("room", 0)
 	got := home.do(command.KindAssign, &command.Assign{Room: "room", Sessions: []report.Session{one}, Now: r.now, PanelFrom: 60})
 	if got.Room.Runs == nil {
@@ -65,10 +65,10 @@ func (r *rig) seat(one report.Session) (command.Address, command.Room) {
 		panic(fmt.Sprintf("%s is of the panel, whose questions leave out its lane %d", one.ID, number))
 	}
 	if number == 0 {
-		return got.Places[0].Address, got.Room
+		return got.Places[0].Address
 	}
 	further := &command.Register{Lane: got.Room.Lane("room", number), Sessions: []report.Session{one}, Now: r.now, Floor: got.Room.Watermark}
-	return r.shards[got.Room.ShardOf(number)].do(command.KindRegister, further).Places[0].Address, got.Room
+	return r.shards[got.Room.ShardOf(number)].do(command.KindRegister, further).Places[0].Address
 }
 
 func (r *rig) inquire(at command.Address) command.Status {
@@ -89,7 +89,7 @@ func TestAHomeThatWentBackKeepsEachSessionOfTheOtherShardsInItsPlace(t *testing.
 		for range 3 {
 			for range rng.IntN(30) {
 				one := report.Session{ID: fmt.Sprint("s-", len(all)), Participant: "u", Role: []report.Role{report.Viewer, report.Viewer, report.Speaker}[rng.IntN(3)], JoinedAt: r.now}
-				seats[one], _ = r.seat(one)
+				seats[one] = r.seat(one)
 				all = append(all, one)
 				r.runTo(r.now + 500*rng.Int64N(2))
 			}
@@ -101,7 +101,7 @@ func TestAHomeThatWentBackKeepsEachSessionOfTheOtherShardsInItsPlace(t *testing.
 			rng.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 			for _, one := range all {
 				was, status := seats[one], r.inquire(seats[one])
-				seats[one], _ = r.seat(one)
+				seats[one] = r.seat(one)
 				if stays := status == command.Told; stays && seats[one] != was || !stays && (status != command.LostSession || was.Shard != home.id) {
 					t.Fatalf("seed %d: %s was at %+v, where it gets status %d, and is now at %+v", seed, one.ID, was, status, seats[one])
 				}
@@ -119,7 +119,7 @@ func TestALaneThatItsRoomHasGoneOnWithoutTakesNoMoreReports(t *testing.T) {
 	home, entries := r.shardOf("room", 0), len(r.shardOf("room", 0).log)
 	guest := report.Session{ID: "guest", Participant: "u"}
 	r.seat(report.Session{ID: "host", Participant: "u"})
-	token, _ := r.seat(guest)
+	token := r.seat(guest)
 	r.rollBack(home, entries, nil)
 	r.runTo(r.now + 1000)
 	var held command.Result
@@ -133,7 +133,7 @@ func TestALaneThatItsRoomHasGoneOnWithoutTakesNoMoreReports(t *testing.T) {
 	if status := r.inquire(token); status != command.LostSession {
 		t.Errorf("a report that no room would read gets status %d", status)
 	}
-	if at, _ := r.seat(guest); r.inquire(at) != command.Told {
+	if at := r.seat(guest); r.inquire(at) != command.Told {
 		t.Error("the new token does not work")
 	}
 }
@@ -143,7 +143,7 @@ func TestAVouchBeforeTheUpgradeIsCompleteChangesNothingInAShard(t *testing.T) {
 	t.Parallel()
 	r := newRigAt(placement.VersionOfRelease5, 1, 10, start, 20_000, shortRetention)
 	defer r.close()
-	first, _ := r.seat(report.Session{ID: "a", Participant: "u"})
+	first := r.seat(report.Session{ID: "a", Participant: "u"})
 	r.rollBack(r.shards[0], len(r.shards[0].log), nil)
 	upgraded := r.shards[0].Settings()
 	upgraded.ClusterVersion, upgraded.MapVersion = placement.VersionOfRelease6, 2
