@@ -22,8 +22,7 @@ const leastEstimated = 16 * panel.OneIn
 
 // EstimateCase is JudgeCase on the panels of large rooms. If it used one, it is Estimated, and then must not close its case.
 func (d *Service) EstimateCase(ctx context.Context, c incident.Case, mayClose bool) (Judgement, error) {
-	_, ready := d.panelFrom()
-	j, err := d.holdInquest(ctx, &inquest{Service: d, of: c, mayClose: mayClose, mayEstimate: ready})
+	j, err := d.holdInquest(ctx, &inquest{Service: d, of: c, mayClose: mayClose, mayEstimate: true})
 	for i := 0; j.Estimated && i < len(j.Incidents); i++ {
 		j.Incidents[i].MarkEstimated()
 	}

@@ -34,7 +34,6 @@ func TestWhenAnEstimateCountsEverybody(t *testing.T) {
 	t.Parallel()
 	for name, rooms := range map[string]*panelRooms{
 		"the sender's audience is too small for a panel": {Rooms: onlyWith(webcast.people, func(i int, _ *report.Session) bool { return i < 450 })},
-		"some nodes know no panel":                       {Rooms: onlyWith(webcast.people, nil), upgrading: true},
 	} {
 		service := query.New(rooms, rooms.End)
 		got, want := orPanic(service.EstimateCase(t.Context(), webcastCase, true)), orPanic(service.JudgeCase(t.Context(), webcastCase, true))

@@ -31,15 +31,15 @@ const leastOnRelay = 10
 
 // Panels is a Rooms that has a say in the use of panels. Any other has one from panel.From on.
 type Panels interface {
-	// PanelFrom returns the audience above which a verdict uses one, and whether every lane can answer for it yet.
-	PanelFrom() (audience int, ready bool)
+	// PanelFrom returns the audience above which a verdict uses one.
+	PanelFrom() (audience int)
 }
 
-func (d *Service) panelFrom() (audience int, ready bool) {
+func (d *Service) panelFrom() (audience int) {
 	if panels, has := d.rooms.(Panels); has {
 		return panels.PanelFrom()
 	}
-	return panel.From, true
+	return panel.From
 }
 
 // panelUse is what came of the panel in a hearing.
@@ -48,23 +48,20 @@ type panelUse int
 const (
 	noPanel panelUse = iota
 	panelCompared
-	// panelPutOff says that everybody was compared in its place, as some lanes run a release that has none.
-	// The digest will be another once they do not, so the verdict cannot be final.
-	panelPutOff
 )
 
 func (h *hearing) ofPanel() bool { return h.panel == panelCompared }
 
 // narrowedToPanel returns a hearing whose witnesses are the panel's, and its room. It returns nil if the room is sure not to use one.
 func (d *Service) narrowedToPanel(ctx context.Context, everybody hearing) (*hearing, *panelRoom) {
-	from, ready := d.panelFrom()
+	from := d.panelFrom()
 	own := everybody.first.Accounts.Of(everybody.participant)
 	attended := reportedIn(own, everybody.span)
 	if perSecond(everybody.first.Coverage.Reports, attended) <= from || !onlyWatches(own) {
 		return nil, nil
 	}
 	h := everybody
-	room := &panelRoom{Room: h.room, ready: ready, judging: true, use: &h.panel}
+	room := &panelRoom{Room: h.room, judging: true, use: &h.panel}
 	room.convene = sync.OnceValues(func() (*guests, error) {
 		if large, err := everybody.audienceOver(ctx, from, attended); !large {
 			return nil, err
@@ -118,7 +115,6 @@ type panelRoom struct {
 	Room
 	// convene is put off until the windows are first asked, as many tickets never do. It returns nil if everybody is to be compared.
 	convene func() (*guests, error)
-	ready   bool
 	// judging says that the finding is still to be made. What is asked later must not decide on whom it rests.
 	judging bool
 	use     *panelUse
@@ -135,11 +131,6 @@ func (p *panelRoom) Ask(ctx context.Context, q *scan.Question) (*scan.Answer, er
 	case err != nil:
 		return nil, err
 	case guests == nil:
-		return p.Room.Ask(ctx, q)
-	case !p.ready:
-		if p.judging {
-			*p.use = panelPutOff
-		}
 		return p.Room.Ask(ctx, q)
 	}
 	*p.use = panelCompared

@@ -137,7 +137,7 @@ func TestOneFaultHasOneCountOverItsWholeLength(t *testing.T) {
 // withPanel is some rooms that have a panel from a small audience on.
 type withPanel struct{ query.Rooms }
 
-func (withPanel) PanelFrom() (audience int, ready bool) { return 20, true }
+func (withPanel) PanelFrom() int { return 20 }
 
 func TestEverybodyIsCountedThoughTheTicketsSpanGoesOn(t *testing.T) {
 	t.Parallel()

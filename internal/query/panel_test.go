@@ -22,11 +22,10 @@ import (
 type panelRooms struct {
 	*offline.Rooms
 	from      int
-	upgrading bool
 	everybody atomic.Int32
 }
 
-func (p *panelRooms) PanelFrom() (audience int, ready bool) { return p.from, !p.upgrading }
+func (p *panelRooms) PanelFrom() int { return p.from }
 
 func (p *panelRooms) Open(ctx context.Context, id string) (query.Room, error) {
 	return tampered{p.Rooms, func(q *scan.Question, _ *scan.Answer) error {
@@ -119,19 +118,17 @@ func TestWhenEverybodyIsCompared(t *testing.T) {
 	for name, c := range map[string]struct {
 		from, asker int
 		span        clock.Span
-		upgrading   bool
 		panel       int
 		status      verdict.Status
 	}{
-		"an audience over the threshold":     {from: 959, asker: 7, span: seconds(5, 20), panel: 32, status: verdict.Final},
-		"an audience at the threshold":       {from: 960, asker: 7, span: seconds(5, 20), status: verdict.Final},
-		"a span that begins long before":     {from: 900, asker: 7, span: seconds(-300, 20), panel: 32, status: verdict.Final},
-		"the same, in a room that is small":  {from: 1000, asker: 7, span: seconds(-300, 20), status: verdict.Final},
-		"a relay with few of the panel":      {from: 100, asker: smallRelayFrom, span: seconds(5, 20), status: verdict.Final},
-		"a sender's ticket":                  {from: 100, asker: 1, span: seconds(22, 36), status: verdict.Final},
-		"nodes that know of no panel so far": {from: 100, asker: 7, span: seconds(5, 20), upgrading: true, status: verdict.Provisional},
+		"an audience over the threshold":    {from: 959, asker: 7, span: seconds(5, 20), panel: 32, status: verdict.Final},
+		"an audience at the threshold":      {from: 960, asker: 7, span: seconds(5, 20), status: verdict.Final},
+		"a span that begins long before":    {from: 900, asker: 7, span: seconds(-300, 20), panel: 32, status: verdict.Final},
+		"the same, in a room that is small": {from: 1000, asker: 7, span: seconds(-300, 20), status: verdict.Final},
+		"a relay with few of the panel":     {from: 100, asker: smallRelayFrom, span: seconds(5, 20), status: verdict.Final},
+		"a sender's ticket":                 {from: 100, asker: 1, span: seconds(22, 36), status: verdict.Final},
 	} {
-		rooms := &panelRooms{Rooms: all, from: c.from, upgrading: c.upgrading}
+		rooms := &panelRooms{Rooms: all, from: c.from}
 		got := orPanic(query.New(rooms, all.End).Verdict(t.Context(), "1", person(c.asker), c.span, query.Options{}))
 		everybody := orPanic(all.Service().Verdict(t.Context(), "1", person(c.asker), c.span, query.Options{}))
 		if got.Panel != c.panel || got.Status != c.status || got.Blame != everybody.Blame || (got.Digest == everybody.Digest) != (c.panel == 0) {
@@ -202,7 +199,7 @@ func TestEverybodysCountIsThatOfTheSendersIncident(t *testing.T) {
 // replaced is rooms whose reports a test can change.
 type replaced struct{ atomic.Pointer[offline.Rooms] }
 
-func (r *replaced) PanelFrom() (audience int, ready bool) { return 100, true }
+func (r *replaced) PanelFrom() int { return 100 }
 
 func (r *replaced) Open(ctx context.Context, id string) (query.Room, error) {
 	return r.Load().Open(ctx, id)

@@ -29,9 +29,6 @@ func (h *hearing) setStatus(v *verdict.Verdict) {
 	case !h.others.final() && !h.others.revised:
 		v.Status, v.Waiting = verdict.Provisional, h.waiting(v.Culprit)
 		clause = "provisional: " + h.waitingClause(v.Waiting)
-	case h.panel == panelPutOff:
-		v.Status, v.Waiting = verdict.Provisional, h.waiting(v.Culprit)
-		clause = "provisional: in a room this large, no verdict is final until the cluster's upgrade is complete"
 	case v.Late+h.others.late+h.others.erased > 0 || h.others.inPieces:
 		clause = "revised: " + h.revisedClause()
 		v.Status, v.Late = verdict.Revised, v.Late+h.others.late

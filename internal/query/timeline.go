@@ -40,7 +40,7 @@ type visit struct {
 	// others returns the other rooms on the relays, so that a shared episode gets the blame that its tickets do.
 	others func(clock.Span) *others
 	// panelFrom is the service's.
-	panelFrom func() (audience int, ready bool)
+	panelFrom func() (audience int)
 }
 
 // gridOf fills in a view's defaults.
@@ -195,7 +195,7 @@ type sight struct {
 	room      foreseen
 	ctx       context.Context //nolint:containedctx // it is its visit's
 	others    func(clock.Span) *others
-	panelFrom func() (audience int, ready bool)
+	panelFrom func() (audience int)
 }
 
 // needs is what a sight must serve besides its crowd.

@@ -14,14 +14,14 @@ import (
 // jurorsPanel returns the panel from which a page's jurors come, or nil if the room's verdicts have none.
 // A jury has no guests, so it needs the senders to be of the panel already.
 func (s *sight) jurorsPanel(audience int) *rules.Panel {
-	from, ready := s.panelFrom()
+	from := s.panelFrom()
 	outside := func(u timeline.Uplink) bool { return !panel.Has(u.Session, u.Role) }
-	if !ready || s.count != nil || audience <= from || slices.ContainsFunc(s.senders, outside) {
+	if s.count != nil || audience <= from || slices.ContainsFunc(s.senders, outside) {
 		return nil
 	}
 	noGuests := func() (*guests, error) { return &guests{windows: summary.NewSet()}, nil }
 	ask := rounds(func(q *scan.Question) (*scan.Answer, error) {
-		room := &panelRoom{Room: asRoom(s.room.rounds), convene: noGuests, ready: true, judging: true, use: new(panelUse)}
+		room := &panelRoom{Room: asRoom(s.room.rounds), convene: noGuests, judging: true, use: new(panelUse)}
 		return room.Ask(s.ctx, q)
 	})
 	return &rules.Panel{

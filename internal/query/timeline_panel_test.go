@@ -51,8 +51,4 @@ func TestAVeryLargeRoomsTimelineListsThePanelsVerdicts(t *testing.T) {
 			t.Errorf("episode %d is %+v", i, got)
 		}
 	}
-	upgrading := query.New(&panelRooms{Rooms: rooms, from: 1000, upgrading: true}, rooms.End)
-	if got := orPanic(upgrading.Timeline(t.Context(), "1", query.View{Span: m.span()})).Episodes[0]; got.Sentence != list.Episodes[0].Sentence {
-		t.Errorf("during an upgrade, the timeline has %+v", got)
-	}
 }

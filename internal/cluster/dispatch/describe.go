@@ -32,7 +32,7 @@ type Description struct {
 	Faults []string
 	// Warnings are for the operator.
 	Warnings []string
-	// Speed is zero from a node that has just started, or runs release 4.0.0.
+	// Speed is zero from a node that has just started.
 	Speed cpuspeed.Speed `cbor:",omitzero"`
 	// Copies has those that are current, by shard.
 	Copies map[uint32]CopyDescription

@@ -19,7 +19,7 @@ const (
 // judgesBeside returns the nodes that hear a huge room's tickets in place of its home's copies, or nothing if the cluster is too small.
 // All processes that have the same map pick the same, and a node that leaves or slows down changes only its own place.
 func judgesBeside(m *placement.Map, room string, home []string) []string {
-	if m.ClusterVersion() < placement.VersionOfRelease5 || len(m.Nodes) < judgesApartFrom {
+	if m == nil || len(m.Nodes) < judgesApartFrom {
 		return nil
 	}
 	var others []string

@@ -9,7 +9,7 @@ import (
 )
 
 func TestAHugeRoomsJudgesAreBesideItsHomeAndStayWhenOneSlowsDown(t *testing.T) {
-	m := &placement.Map{Upgraded: placement.VersionOfRelease5}
+	m := new(placement.Map)
 	for i := range 24 {
 		m.Nodes = append(m.Nodes, placement.Node{Addr: fmt.Sprint("n", i), State: placement.Active})
 	}
@@ -22,9 +22,9 @@ func TestAHugeRoomsJudgesAreBesideItsHomeAndStayWhenOneSlowsDown(t *testing.T) {
 	if now := judgesBeside(m, "keynote", home); !slices.Equal(now[:judgesApart-1], judges[1:]) {
 		t.Errorf("once the first of %v is slow, the judges are %v", judges, now)
 	}
-	small, rolling := *m, *m
-	small.Nodes, rolling.Upgraded = m.Nodes[:judgesApartFrom-1], placement.VersionOfRelease5-1
-	for name, m := range map[string]*placement.Map{"a small cluster": &small, "one that is being upgraded": &rolling, "no map": nil} {
+	small := *m
+	small.Nodes = m.Nodes[:judgesApartFrom-1]
+	for name, m := range map[string]*placement.Map{"a small cluster": &small, "no map": nil} {
 		if got := judgesBeside(m, "keynote", home); got != nil {
 			t.Errorf("%s has the judges %v", name, got)
 		}

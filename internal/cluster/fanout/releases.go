@@ -1,7 +1,7 @@
 package fanout
 
 import (
-	"cmp"
+	"context"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -10,17 +10,18 @@ import (
 	"example.com/freezeframe/internal/lane/scan"
 )
 
-// During the upgrade from 4.0.0, each answer is wholly that of one release.
+// While an upgrade rolls, an answer is wholly that of one release, or says that it is an estimate.
 //
-//   - An upgraded lane answers a process of 4.0.0 as that release would.
-//   - A question that a lane of 4.0.0 would misread goes to upgraded copies.
-//   - While some shard has none, a node of 4.0.0 hears the tickets that may need them, and the gateway counts the tolls (releases_toll.go).
-//   - As long as such a node serves, it judges all incidents. A fault is one case's or another's, and the releases may differ on whose.
+//   - Most of what a lane answers is the same in both. A question that only asks for more has a field of its own, and the answer says who heeded it.
+//   - A question whose answer the releases count differently is listed in countedOtherwise. An upgraded process puts it to upgraded copies.
+//     While some shard has none, it fetches the reports and counts by itself (releases_toll.go).
+//   - An upgraded lane keeps no copy of the old logic. It answers such a question of an old process in its own way, and marks that as an estimate.
+//   - As long as an old node serves, it judges all incidents. A fault is one case's or another's, and the releases may differ on whose.
 
 // releases tells which nodes run which. The zero value is that of a cluster whose upgrade is complete.
 type releases struct {
 	m *placement.Map
-	// old has the nodes that run 4.0.0, and upgraded the others. One that this process is not connected to is in neither.
+	// old has the nodes that run the release before this one, and upgraded the others. One that this process is not connected to is in neither.
 	old, upgraded []string
 }
 
@@ -30,12 +31,12 @@ func (r *Router) connectedReleases() releases {
 }
 
 func releasesIn(m *placement.Map, versionAt func(addr string) int) releases {
-	if m == nil || m.ClusterVersion() >= placement.VersionOfRelease5 {
+	if m == nil || m.ClusterVersion() >= placement.LatestClusterVersion {
 		return releases{}
 	}
 	all := releases{m: m}
 	for _, node := range m.Nodes {
-		if version := versionAt(node.Addr); version >= placement.VersionOfRelease5 {
+		if version := versionAt(node.Addr); version >= placement.LatestClusterVersion {
 			all.upgraded = append(all.upgraded, node.Addr)
 		} else if version != 0 {
 			all.old = append(all.old, node.Addr)
@@ -44,7 +45,7 @@ func releasesIn(m *placement.Map, versionAt func(addr string) int) releases {
 	return all
 }
 
-// oldNodeFor returns a node that runs 4.0.0, if any does. It is the same one for the same subject, so that its caches serve.
+// oldNodeFor returns an old node, if any serves. It is the same one for the same subject, so that its caches serve.
 func (all releases) oldNodeFor(subject string) string {
 	if len(all.old) == 0 {
 		return ""
@@ -63,37 +64,18 @@ func (all releases) copiesOf(shard uint32) (addrs []string) {
 	return addrs
 }
 
-// lacksUpgraded reports whether a shard's copies may all run 4.0.0, as far as they serve.
+// lacksUpgraded reports whether a shard's copies may all be old, as far as they serve.
 func (all releases) lacksUpgraded(shard uint32) bool {
 	return len(all.old) > 0 && !slices.ContainsFunc(all.copiesOf(shard), all.isUpgraded)
 }
 
-// anyLacksUpgraded is lacksUpgraded for all shards, as a room that has a panel lies on many.
-func (all releases) anyLacksUpgraded() bool {
-	return len(all.old) > 0 && slices.ContainsFunc(firstShards(len(all.m.Shards)), all.lacksUpgraded)
-}
+// countedOtherwise reports whether the two releases may answer a question differently. A toll reads sessions as the rules do.
+func countedOtherwise(q *scan.Question) bool { return q.Toll != nil }
 
-// OldJudgeFor returns the node of release 4.0.0 that should hear a ticket on a room, or nothing if this release can.
-// It knows whether a room can have a panel once this process has asked about the room.
-func (r *Router) OldJudgeFor(room string) string {
-	all := r.releases()
-	if !all.anyLacksUpgraded() {
-		return ""
-	}
-	if seats := r.guess(room).Lanes * cmp.Or(all.m.Settings.LaneSize, r.Registrar.laneSize); seats <= r.panelFrom() {
-		return ""
-	}
-	return all.oldNodeFor(room)
-}
-
-// A lane of 4.0.0 takes a question on the panel's windows for one on everybody's, and counts a toll without the senders' reports.
-func asksPanel(q *scan.Question) bool { return q.Panel && q.Windows != nil }
-func asksToll(q *scan.Question) bool  { return q.Toll != nil }
-
-// heedReleases steers a round to upgraded copies, if the others would misread it.
+// heedReleases steers a round to upgraded copies, if the others would count it otherwise.
 func (r *round) heedReleases(current func() releases) {
-	ofPanel, ofToll := slices.ContainsFunc(r.request.Questions, asksPanel), slices.ContainsFunc(r.request.Questions, asksToll)
-	if !ofPanel && !ofToll {
+	r.onlyUpgraded = slices.ContainsFunc(r.request.Questions, countedOtherwise)
+	if !r.onlyUpgraded {
 		return
 	}
 	all := current()
@@ -113,8 +95,7 @@ func (r *round) heedReleases(current func() releases) {
 	}
 	r.order = overlaid(r.order, order)
 	// Only a room that is too large to fetch gets here with a toll that lacks a copy. One that is nearly right is of more use than none.
-	r.roughToll = lacking && !ofPanel
-	r.onlyUpgraded = !r.roughToll
+	r.onlyUpgraded = !lacking
 }
 
 func (r *round) method() string {
@@ -122,4 +103,24 @@ func (r *round) method() string {
 		return askUpgradedMethod
 	}
 	return askMethod
+}
+
+// markEstimates is for a response to askMethod. One release has asked it, and the other may have answered.
+func (response *askResponse) markEstimates() {
+	for i := range response.Replies {
+		if toll := response.Replies[i].Answer.Toll; toll != nil {
+			toll.Estimated = true
+		}
+	}
+}
+
+// forAnyRelease is a handler of askUpgradedMethod, as it answers askMethod.
+func forAnyRelease(ask func(context.Context, *askRequest) (*askResponse, error)) func(context.Context, *askRequest) (*askResponse, error) {
+	return func(ctx context.Context, request *askRequest) (*askResponse, error) {
+		response, err := ask(ctx, request)
+		if err == nil {
+			response.markEstimates()
+		}
+		return response, err
+	}
 }

@@ -3,25 +3,27 @@ package fanout
 import (
 	"bytes"
 	"context"
+	"math"
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/episode"
+	"example.com/freezeframe/internal/diagnosis/timeline"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/query/offline"
 )
 
-// A lane of release 4.0.0 counts a toll in its own way, and no node of that release takes a page from a peer.
+// A lane of the release before counts a toll in its own way, and no node of that release takes a page from a peer.
 // So while one of a room's shards has no upgraded copy, the gateway fetches the reports, and counts as diagnose does.
 
 // mostFetchedReports take about a second to export and to read.
 const mostFetchedReports = 100_000
 
 var errNoExactToll = apierr.New(apierr.Unavailable,
-	"a list of who was hit in so large a room needs an upgraded copy of each of its shards; try again later in the upgrade, or at a process of release 4.0.0")
+	"a list of who was hit in so large a room needs an upgraded copy of each of its shards; try again later in the upgrade, or at a process of the earlier release")
 
-// lacksTollTakers reports whether some of the room lies on a shard that has only copies of release 4.0.0.
+// lacksTollTakers reports whether some of the room lies on a shard that has only old copies.
 func (m *room) lacksTollTakers() bool {
 	all, info := m.router.releases(), m.known()
 	return len(all.old) > 0 && slices.ContainsFunc(info.Shards(0), all.lacksUpgraded)
@@ -30,6 +32,14 @@ func (m *room) lacksTollTakers() bool {
 // askTollOfReports answers a question that has a toll, of which it puts only the rest to the lanes.
 // It returns nothing if the reports are too many. The lanes' own count is then marked as an estimate, which a list of people cannot be.
 func (m *room) askTollOfReports(ctx context.Context, q *scan.Question) (*scan.Answer, error) {
+	whole := *q.Toll
+	if whole.Page != nil {
+		// The reports are counted in other slots than the lanes have. So the first page has everybody, and a list that the lanes began cannot go on.
+		if whole.Page.First > 0 {
+			return nil, errNoExactToll
+		}
+		whole.Page = &timeline.Page{Next: math.MaxInt32}
+	}
 	ends := episode.Reads(q.Toll.Need().Ends)
 	size, err := m.Ask(ctx, &scan.Question{Coverage: &scan.CoverageQuestion{Ends: ends}})
 	switch {
@@ -49,7 +59,7 @@ func (m *room) askTollOfReports(ctx context.Context, q *scan.Question) (*scan.An
 	if err := fetched.Load(ctx, m.id, &recording); err != nil {
 		return nil, err
 	}
-	counted, err := askOnce(ctx, fetched, m.id, &scan.Question{Toll: q.Toll})
+	counted, err := askOnce(ctx, fetched, m.id, &scan.Question{Toll: &whole})
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +70,9 @@ func (m *room) askTollOfReports(ctx context.Context, q *scan.Question) (*scan.An
 	if err != nil {
 		return nil, err
 	}
-	answer.Toll = counted.Toll
+	if answer.Toll = counted.Toll; answer.Toll != nil {
+		answer.Toll.Slots = 0
+	}
 	return answer, nil
 }
 

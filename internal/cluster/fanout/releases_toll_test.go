@@ -107,7 +107,7 @@ func talkReports(person int, opened int64) (all []report.Report) {
 	return all
 }
 
-// midUpgrade has a room, a gateway that knows its node to be upgraded, and one that takes that for a node of release 4.0.0.
+// midUpgrade has a room, a gateway that knows its node to be upgraded, and one that takes that for a node of the release before.
 type midUpgrade struct {
 	knowing, doubting *fanout.Router
 	span              clock.Span
@@ -120,7 +120,7 @@ func newMidUpgrade(ctx context.Context, t *testing.T, people int) *midUpgrade {
 	edge, err := node.Connect(ctx, node.Config{Peers: config.Peers, Secrets: config.Secrets})
 	noError(t, err)
 	t.Cleanup(func() { noError(t, edge.Close()) })
-	edge.Router.SeeOnlyRelease4()
+	edge.Router.SeeOnlyOldNodes()
 	return &midUpgrade{n.Router, edge.Router, clock.Span{From: opened, To: opened + talkSeconds*1000}}
 }
 
@@ -150,7 +150,7 @@ func TestATollIsExactWhileAShardHasNoUpgradedCopy(t *testing.T) {
 // tooLargeToFetch has just too many reports.
 const tooLargeToFetch = fanout.MostFetchedReports/talkSeconds + 1
 
-func TestNobodyIsListedAsHitByALaneOfRelease4(t *testing.T) {
+func TestNobodyIsListedAsHitByAnOldLane(t *testing.T) {
 	t.Parallel()
 	ctx := withPatience(t)
 	u := newMidUpgrade(ctx, t, tooLargeToFetch)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane/clock"
@@ -38,12 +37,6 @@ type census struct {
 type censusKey struct {
 	late        clock.Span
 	complainant string
-}
-
-// takesCensus must be asked before the round, as a node of an earlier release reports no sightings.
-func (r *Router) takesCensus(q *scan.Question) bool {
-	m, _ := r.cluster.Map()
-	return q.IsCensus() && m.ClusterVersion() >= placement.VersionOfRelease5
 }
 
 func (m *room) noteCensus(q *scan.Question, all *heard) {

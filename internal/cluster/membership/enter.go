@@ -297,13 +297,17 @@ func sightings(asked []string, answers []*hello) placement.Sightings {
 
 // greetAll returns nil for each node that does not answer, and why.
 func (h *Host) greetAll(ctx context.Context, addrs []string) ([]*hello, error) {
+	return h.greetAllBy(ctx, rpc.Ask[hello], addrs)
+}
+
+func (h *Host) greetAllBy(ctx context.Context, ask func(context.Context, *rpc.Client, string, string, any) (*hello, error), addrs []string) ([]*hello, error) {
 	ctx, cancel := context.WithTimeout(ctx, helloPatience)
 	defer cancel()
 	answers, failures := make([]*hello, len(addrs)), make([]error, len(addrs))
 	var calls sync.WaitGroup
 	for i, addr := range addrs {
 		calls.Go(func() {
-			answers[i], failures[i] = rpc.Ask[hello](ctx, h.config.Peers, addr, methodHello, struct{}{})
+			answers[i], failures[i] = ask(ctx, h.config.Peers, addr, methodHello, struct{}{})
 			if failures[i] != nil {
 				answers[i], failures[i] = nil, fmt.Errorf("%s: %w", addr, failures[i])
 			}

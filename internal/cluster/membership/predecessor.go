@@ -74,12 +74,13 @@ func onThisMachine(addr string) bool {
 }
 
 // seekLine asks the nodes that the backup names, and then those that their maps name, as members may have changed since.
+// They may run a release that this one does not serve.
 // It also returns those that have left the line, and are now empty or another cluster's.
 func (h *Host) seekLine(ctx context.Context, backup *Backup) (seen placement.Sightings, left []string) {
 	seen = placement.Sightings{}
 	var asked []string
 	for next := slices.Concat(backup.Members, backup.OtherNodes); len(next) > 0; {
-		answers, _ := h.greetAll(ctx, next)
+		answers, _ := h.greetAllBy(ctx, rpc.AskAnyRelease[hello], next)
 		asked, next = append(asked, next...), nil
 		for _, a := range answers {
 			if a == nil {

@@ -161,9 +161,9 @@ func TestAnOperatorsWordCoversNoLaterAnchor(t *testing.T) {
 
 // amidUpgrade takes the cluster for one that may have a node of release 4.0.0.
 func (s *simulation) amidUpgrade() {
-	s.layout.Upgraded = placement.LeastClusterVersion
+	s.layout.Upgraded = placement.VersionOfRelease4
 	for _, h := range s.hosts {
-		h.disk.layout.Upgraded = placement.LeastClusterVersion
+		h.disk.layout.Upgraded = placement.VersionOfRelease4
 	}
 }
 

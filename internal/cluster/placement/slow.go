@@ -117,9 +117,6 @@ func (m *Map) SlowAt(addr string) bool {
 }
 
 func (p *planner) markSlow() {
-	if p.ClusterVersion() < SlowNodesFrom {
-		return
-	}
 	for i, n := range p.Nodes {
 		slow := slices.ContainsFunc(p.facts.Slow, func(s SlowNode) bool { return s.ID == n.ID })
 		if slow != n.Slow {

@@ -118,14 +118,6 @@ func TestAnUnhinderedNodeGetsItsWorkBackSoonButLaterAfterEachRelapse(t *testing.
 	}
 }
 
-func TestNoNodeIsCalledSlowDuringAnUpgrade(t *testing.T) {
-	m := clusterOf(3)
-	m.Upgraded = SlowNodesFrom - 1
-	if next := m.Plan(Facts{Slow: []SlowNode{{ID: 1, Bears: 0.5}}}); next != nil {
-		t.Errorf("the nodes are %+v", next.Nodes)
-	}
-}
-
 // slowCluster follows a plan in which every move is done by the next survey.
 type slowCluster struct {
 	*Map

@@ -4,12 +4,12 @@ package placement
 // rises once all of them run a release that knows it, and reaches each shard through its log. Whatever an earlier release
 // would misread waits for it. Each such gate is a constant in this file, named for what it allows.
 const (
-	// LeastClusterVersion is that of release 4.0.0. No process that knows only lower ones is served, and package upgrade converts their data.
-	LeastClusterVersion = 6
+	// VersionOfRelease4 is that of release 4.0.0. Package upgrade converts the logs of lower ones.
+	VersionOfRelease4 = 6
 	// VersionOfRelease5 is that of release 5.0.0.
 	VersionOfRelease5 = 7
-	// SlowNodesFrom lets the map call a node slow.
-	SlowNodesFrom = VersionOfRelease5
+	// LeastClusterVersion is that of the release before this one. No process that knows only lower ones is served, so its cluster must stop to be upgraded.
+	LeastClusterVersion = VersionOfRelease5
 	// VersionOfRelease6 is that of release 6.0.0.
 	VersionOfRelease6 = 8
 	// LatestClusterVersion is that of a new cluster, and of one whose processes all run this release.

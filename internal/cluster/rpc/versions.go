@@ -27,7 +27,7 @@ var protocols = func() (names []string) {
 var (
 	// ErrOldServer fails the calls to a process that the cluster has left behind, unless they are made as AnyRelease.
 	ErrOldServer = errors.New("it runs an earlier release, which this cluster no longer admits")
-	errOldClient = apierr.New(apierr.Unavailable, "a later release runs here, which no longer admits this one: upgrade this process. Release 4.0.0 takes a stop of the whole cluster")
+	errOldClient = apierr.New(apierr.Unavailable, "a later release runs here, which no longer admits this one: upgrade this process. From a release before 5.0.0, that takes a stop of the whole cluster")
 )
 
 // knownVersion returns the latest cluster version that both ends of a connection know.

@@ -57,7 +57,7 @@ func (s *Shard) StandInFor(origin uint64) { s.conversion.named = origin }
 
 // openEarlier prepares the state of an earlier release for its tail.
 func (s *Shard) openEarlier() {
-	if !s.replaysBefore(placement.LeastClusterVersion) {
+	if !s.replaysBefore(placement.VersionOfRelease4) {
 		return
 	}
 	s.conversion.origin, s.conversion.named = s.store.Index(), s.store.Index()
@@ -80,7 +80,7 @@ func (s *Shard) applyWhileConverting(index uint64, entry []byte) ([]byte, error)
 	if upgrade.IsOld(entry) {
 		return s.replay(index, entry)
 	}
-	if err := s.endTail(entry, placement.LeastClusterVersion); err != nil {
+	if err := s.endTail(entry, placement.VersionOfRelease4); err != nil {
 		return nil, err
 	}
 	if isConvert(entry) {

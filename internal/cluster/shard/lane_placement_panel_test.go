@@ -78,7 +78,7 @@ func (s *seating) panelAtHome() (lanes int) {
 
 func TestAPanelIsSetApartOnlyOnceAllNodesKnowOfIt(t *testing.T) {
 	t.Parallel()
-	s := newSeating(t, placement.LeastClusterVersion)
+	s := newSeating(t, placement.VersionOfRelease4)
 	if s.join(110, report.Viewer); s.room.Panel != nil {
 		t.Fatalf("a shard of release 4.0.0 would not have opened the lanes %v", s.room.Panel)
 	}

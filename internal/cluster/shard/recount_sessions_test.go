@@ -25,7 +25,7 @@ import (
 
 // savedByRelease4 returns a cluster that has just been upgraded, one of its rooms from before, and a recording of them all.
 func savedByRelease4(t *testing.T, edit func(*report.Report)) (*rig, *pastRoom, *offline.Rooms) {
-	r := newRigAt(placement.LeastClusterVersion, 1, 8, start, 20_000, 1<<32)
+	r := newRigAt(placement.VersionOfRelease4, 1, 8, start, 20_000, 1<<32)
 	t.Cleanup(r.close)
 	recorded := offline.New(offline.Options{})
 	var last *pastRoom
@@ -121,7 +121,7 @@ func TestNoFinalLacksTheVotesThatTheUpgradeHasYetToAdd(t *testing.T) {
 // The rooms of an earlier hour stand for the days of history that the pass would read first.
 func TestSomebodyWhoNeverConnectedWaitsOnlyForTheVotesOfTheirOwnMinutes(t *testing.T) {
 	const older, alike = 40, 12
-	r := newRigAt(placement.LeastClusterVersion, 1, 8, start, 20_000, 1<<32)
+	r := newRigAt(placement.VersionOfRelease4, 1, 8, start, 20_000, 1<<32)
 	t.Cleanup(r.close)
 	recorded := offline.New(offline.Options{})
 	var m *pastRoom
@@ -230,7 +230,7 @@ func TestTheUpgradeLeavesOneVoteASecondToASessionThatReportedMoreOften(t *testin
 
 // Release 4.0.0 gave a vote to a report that covers no second's middle. Taking it back leaves the seal a block with no votes.
 func TestAShardSealsThoughTheUpgradeHasTakenBackAllItsVotes(t *testing.T) {
-	r := newRigAt(placement.LeastClusterVersion, 1, 8, start, 20_000, 1<<32)
+	r := newRigAt(placement.VersionOfRelease4, 1, 8, start, 20_000, 1<<32)
 	t.Cleanup(r.close)
 	m := r.enter("glimpse", start/1000*1000-60_000, false, false)
 	r.deliver(m, 0, 1, func(one *report.Report) { one.Dur, one.T = report.N(300), one.T-700 })

@@ -19,7 +19,7 @@ import (
 func TestRemarksAreKeptFromClusterVersion7(t *testing.T) {
 	t.Parallel()
 	disk, room := vfs.NewMem(), command.LaneName{Room: "room"}
-	v := newVoting(disk, command.Settings{ClusterVersion: placement.LeastClusterVersion})
+	v := newVoting(disk, command.Settings{ClusterVersion: placement.VersionOfRelease4})
 	remark := func() (dropped bool) {
 		s := report.Session{ID: "tv", Participant: "u-tv", Remark: report.Remark{LeftReason: "removed", Measured: report.False}}
 		v.entries = append(v.entries, command.Encode(command.KindAssign, &command.Assign{Room: room.Room, Sessions: []report.Session{s}, Now: v.now, LaneSize: 8192}))

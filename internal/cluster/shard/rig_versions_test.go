@@ -14,7 +14,7 @@ func asEarlier(entry []byte) []byte { return append([]byte{1}, entry[1:]...) }
 // raiseTo gives every shard a cluster version, and leaves its other settings. It converts the log of an earlier release if need be.
 func (r *rig) raiseTo(version int) *rig {
 	for _, s := range r.shards {
-		if s.earlier && version >= placement.LeastClusterVersion {
+		if s.earlier && version >= placement.VersionOfRelease4 {
 			origin, _ := s.Origin()
 			s.earlier = false
 			s.apply(command.Encode(command.KindConvert, &command.Convert{Origin: origin}))

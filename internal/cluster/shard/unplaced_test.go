@@ -139,7 +139,7 @@ func TestAMissingGatewayAddsOneLapseToTheWaitForASessionThatNeverComes(t *testin
 
 // A copy of release 4.0.0 would not wait, and the copies must agree.
 func TestADeadGatewayHoldsNoNewcomerBeforeClusterVersion7(t *testing.T) {
-	r := newRigAt(placement.LeastClusterVersion, 1, 8192, start, 20_000, 1<<40)
+	r := newRigAt(placement.VersionOfRelease4, 1, 8192, start, 20_000, 1<<40)
 	defer r.close()
 	r.runTo(r.now + 60_000)
 	r.register("room", report.Session{ID: "s", Participant: "u-1", JoinedAt: r.now})

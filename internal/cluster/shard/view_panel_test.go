@@ -18,7 +18,7 @@ import (
 	"example.com/freezeframe/report"
 )
 
-func (r *rig) PanelFrom() (audience int, ready bool) { return cmp.Or(r.panelFrom, panel.From), true }
+func (r *rig) PanelFrom() int { return cmp.Or(r.panelFrom, panel.From) }
 
 // Every lane is mixed, as in a room from before the upgrade. Two in three sessions get an id that is picked, so that a small room has panel enough.
 func TestMixedLanesAnswerForThePanelAsDiagnoseDoes(t *testing.T) {

@@ -16,7 +16,7 @@ import (
 func TestVotesCountSessionsFromClusterVersion7(t *testing.T) {
 	t.Parallel()
 	disk := vfs.NewMem()
-	v := newVoting(disk, command.Settings{ClusterVersion: placement.LeastClusterVersion})
+	v := newVoting(disk, command.Settings{ClusterVersion: placement.VersionOfRelease4})
 	eager, unconnected := v.join("room", "eager"), v.join("room", "unconnected")
 	play := func(from, to int64) {
 		for second := from; second < to; second++ {

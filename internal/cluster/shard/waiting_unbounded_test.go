@@ -26,7 +26,7 @@ type scatterer struct {
 
 func newScatterer(t *testing.T, version int) *scatterer {
 	s := &scatterer{Shard: open(vfs.NewMem(), time.Hour), index: 2, written: slices.Clone[[]byte]}
-	if version < placement.LeastClusterVersion {
+	if version < placement.VersionOfRelease4 {
 		s.written = asEarlier
 	}
 	t.Cleanup(func() { must(0, s.Close()) })

@@ -1,4 +1,5 @@
 // Package upgrade converts the data of releases 1.0.0 to 3.1.0, and of the previews of 4.0.0. It is the one place that knows their commands.
+// The data of 4.0.0 needs only the first step below.
 //
 // History, the archive and the shards' keys are read where they lie. What needs converting is the tail of each shard's
 // log: the entries after a copy's last checkpoint, which today's code applies in its own way. That takes three steps.

@@ -57,9 +57,9 @@ type stage struct {
 	Obstacle string
 }
 
-// AwaitStop returns once the node may write to its directory. On the directory of an earlier release that is when no node
-// runs such a release and most run this one, or when some node has found that before. So a node that is started beside
-// the old cluster, or cut off from it, can still go back.
+// AwaitStop returns once the node may write to its directory. On the directory of a release from which no upgrade rolls, that is
+// when no node runs such a release and most run this one, or when some node has found that before. So a node that is started
+// beside the old cluster, or cut off from it, can still go back.
 func AwaitStop(ctx context.Context, n Node) error {
 	id, err := n.identity()
 	if err != nil {
@@ -122,6 +122,8 @@ func (n Node) stageOf(ctx context.Context, addr string) (stage, error) {
 	if err != nil {
 		return stage{}, err
 	}
+	// Release 5.0.0 says that it has begun while it rolls from 4.0.0, which then still serves.
+	answer.Begun = answer.Begun && known == placement.LatestClusterVersion
 	return *answer, nil
 }
 
@@ -144,7 +146,7 @@ func againstConverting(stages map[string]stage, members []string) string {
 	})
 	switch {
 	case len(old) > 0:
-		return "a release before 4.0.0 runs on " + strings.Join(old, ", ") + ". This upgrade does not roll: stop every node and edge, " +
+		return "a release before 5.0.0 runs on " + strings.Join(old, ", ") + ". This upgrade does not roll: stop every node and edge, " +
 			"and start them all with this release. To put the upgrade off, start this node with its earlier release"
 	case len(obstacles) > 0:
 		return obstacles[0]

@@ -51,7 +51,7 @@ type Other struct {
 	Gateway string `cbor:"1,keyasint"`
 	// URL is its public port on the private network. It is empty if the gateway has not told it.
 	URL string `cbor:"2,keyasint,omitempty"`
-	// Speed is as in Health, and 0 if the gateway or the node runs release 4.0.0.
+	// Speed is as in Health.
 	Speed float64 `cbor:"3,keyasint,omitempty"`
 }
 

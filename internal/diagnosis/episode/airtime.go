@@ -18,8 +18,6 @@ type Airtime struct {
 	// Unmade is when its device made little or nothing, and Stranded when its sender had no connection. Its viewers' windows may not show either.
 	Unmade   []clock.Span `cbor:",omitempty"`
 	Stranded []clock.Span `cbor:",omitempty"`
-	// On is when they reported it as on. Only a process of release 4.0.0 says that.
-	On []clock.Span `cbor:",omitempty"`
 }
 
 // Airtimes returns the Airtime of any stream during a span, by its sender's accounts.

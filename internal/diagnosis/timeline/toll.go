@@ -33,7 +33,7 @@ type TollQuestion struct {
 	// Page narrows the Victims to those in some of each lane's slots. Every session there that the first fault can have reached is then read.
 	Page *Page `cbor:",omitempty"`
 	// Unlisted asks for only what sessions lost while they listed no track, and the totals may then lack those who lost nothing.
-	// A lane of release 4.0.0 knows it by its old name.
+	// A lane of release 5.0.0 knows it by its old name.
 	Unlisted bool `cbor:"Reconnections,omitempty"`
 }
 
@@ -69,7 +69,7 @@ type Toll struct {
 	// WatchedMs and LostMs are by step, and Hit counts the sessions that lost time in each.
 	WatchedMs, LostMs []int64
 	Hit               []int
-	// Estimated says that some sessions shared a reading, or that a lane of release 4.0.0 may have counted in its own way.
+	// Estimated says that some sessions shared a reading, or that a lane of another release may have counted in its own way.
 	Estimated bool
 	// ByFault has only the sessions affected and their lost time: for each fault, and then for all other trouble, a private fault's too.
 	ByFault []Totals

@@ -5,7 +5,7 @@ type Saved struct {
 	_ struct{} `cbor:",toarray"`
 	// Reports has, for each span, the number that end in it.
 	Reports []int
-	// Lanes counts those that have answered. One of release 4.0.0 does not.
+	// Lanes counts those that have answered.
 	Lanes int
 }
 

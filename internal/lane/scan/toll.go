@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"example.com/freezeframe/internal/diagnosis/timeline"
-	"example.com/freezeframe/internal/diagnosis/timeline/release4"
 	"example.com/freezeframe/internal/lane/account"
 )
 
@@ -14,11 +13,6 @@ func (a *Answer) toll(q *Question, lane Lane) error {
 	}
 	sets, err := lane.Windows(q.Toll.Need())
 	if err != nil {
-		return err
-	}
-	if len(q.Toll.Senders) == 0 { // which only release 4.0.0 leaves out
-		settle, err := release4.Read(q.Toll, lane.Roster(), sets, lane.Reports)
-		a.settle = func() (*timeline.Toll, error) { return settle(), nil }
 		return err
 	}
 	settle := q.Toll.Read(lane, sets)

@@ -167,9 +167,7 @@ func (s *session) register(as *report.Session, late bool) {
 func (rs *Rooms) End() time.Time { return time.UnixMilli(cmp.Or(rs.anchoredEnd, rs.claimedEnd)) }
 
 // PanelFrom makes the rooms a query.Panels.
-func (rs *Rooms) PanelFrom() (audience int, ready bool) {
-	return cmp.Or(rs.options.PanelFrom, panel.From), true
-}
+func (rs *Rooms) PanelFrom() int { return cmp.Or(rs.options.PanelFrom, panel.From) }
 
 // Service returns a query service on these rooms, for which now is their End.
 func (rs *Rooms) Service() *query.Service { return query.New(rs, rs.End) }

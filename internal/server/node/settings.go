@@ -15,7 +15,7 @@ import (
 
 // firstCommand starts every new shard's log, and gives it the cluster version.
 func firstCommand(clusterVersion int) []byte {
-	if clusterVersion < placement.LeastClusterVersion {
+	if clusterVersion < placement.VersionOfRelease4 {
 		return upgrade.FirstCommand(clusterVersion)
 	}
 	return command.Encode(command.KindSettings, &command.Settings{ClusterVersion: clusterVersion})

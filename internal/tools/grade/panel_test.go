@@ -39,7 +39,7 @@ type withPanelFrom struct {
 	probedPanel    atomic.Bool
 }
 
-func (w *withPanelFrom) PanelFrom() (audience int, ready bool) { return w.audience, true }
+func (w *withPanelFrom) PanelFrom() int { return w.audience }
 
 func (w *withPanelFrom) Votes(ctx context.Context, q *query.VotesQuestion) (*query.Votes, error) {
 	w.readOtherRooms.Store(true)

@@ -11,7 +11,6 @@ import (
 	"maps"
 	"regexp"
 	"slices"
-	"sync"
 	"time"
 
 	"example.com/freezeframe/test/faults/record"
@@ -105,8 +104,8 @@ type checker struct {
 	*history
 	*Result
 	Options
-	// release4 builds the oracle for that release's gaps when it is first needed, and returns its path.
-	release4 func() (string, error)
+	// oracles are for the gaps of earlier releases.
+	oracles map[int]func() (string, error)
 	// oracleErr is why that oracle has failed.
 	oracleErr error
 }
@@ -128,7 +127,7 @@ func Events(events []*record.Event, options Options) (*Result, error) {
 	}
 	h.panelFrom = options.PanelFrom
 	c := &checker{history: h, Result: &Result{map[Promise]int{}, map[Promise][]string{}, map[string]int{}, map[string]*Latencies{}}, Options: options}
-	c.release4 = sync.OnceValues(func() (string, error) { return buildRelease4Oracle(c.Dir) })
+	c.oracles = earlierOracles(c.Dir)
 	c.calls()
 	c.everyKindIsAnswered()
 	c.availability()

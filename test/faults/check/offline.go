@@ -101,7 +101,7 @@ func (c *checker) digest(e *record.Event, onTime, all, beforeUpgrade string) {
 		c.hold(SameAsOffline, v.Digest == onTime, e, "%+v is final with the digest %s, and diagnose gives %q on what was on time", q, v.Digest, onTime)
 	}
 	c.hold(Whole, !v.Gap || v.Status == "provisional", e, "%+v is %s, though other rooms were out of reach", q, v.Status)
-	if complete && v.Gap && r.fleet == "" && (c.binaryOf(e) == c.Binary || v.RulesVersion == rulesOfRelease4) {
+	if complete && v.Gap && r.fleet == "" && (c.binaryOf(e) == c.Binary || c.oracles[v.RulesVersion] != nil) {
 		c.Counts["verdicts held against the rules with other rooms out of reach"]++
 		c.hold(SameAsOffline, v.Digest == all || c.gapExplainsUnderItsRules(r, e), e, "%+v has the digest %s, which the rules give neither with other rooms nor without", q, v.Digest)
 	} else if complete && (r.fleet == "" || othersComplete && v.Status != "provisional") {

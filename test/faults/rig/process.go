@@ -71,7 +71,7 @@ func (r *Rig) arguments(p *Process) []string {
 	}
 	keys := r.keysPath()
 	// Release 1.0.0 has no file for edges, and with one 4.0.0 cuts off every export.
-	if p.dir == "" && !p.old {
+	if p.dir == "" && (!p.old || r.Rolls) {
 		keys = r.edgeKeysPath()
 	}
 	shared := []string{

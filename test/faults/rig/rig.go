@@ -32,7 +32,7 @@ type Config struct {
 	OldBinary string
 	// FirstRelease says that the OldBinary is of release 1.0.0, which has no archive, webhook, settings or incidents.
 	FirstRelease bool
-	// Rolls says that the OldBinary is of release 4.0.0 or later, which is founded by init and upgraded with no stop.
+	// Rolls says that the OldBinary is of release 5.0.0, which is upgraded with no stop.
 	Rolls bool
 	// Port is the first of the 1,000 ports among which the rig finds a free block. The default is DefaultPort.
 	Port  int
@@ -58,6 +58,8 @@ type Config struct {
 // Rig is a running cluster. Only URLs may be called concurrently.
 type Rig struct {
 	Config
+	// inits says that the cluster began with release 4.0.0 or later, which is founded by init.
+	inits        bool
 	Keys         Keys
 	Nodes, edges []*Process
 
@@ -92,19 +94,26 @@ func ReadKeys(path string) (Keys, error) {
 
 // IsFirstRelease reports whether a binary is of release 1.0.0. A build from source does not know its version, so this goes by its flags.
 func IsFirstRelease(ctx context.Context, binary string) (bool, error) {
-	help, err := exec.CommandContext(ctx, binary, "node", "--help").Output()
-	return !strings.Contains(string(help), "--archive"), err
+	archives, err := helpHas(ctx, binary, "--archive", "node")
+	return !archives, err
 }
 
-// Rolls reports whether a binary is of release 4.0.0 or later. That brought the command init.
+// Rolls reports whether a binary is of release 5.0.0 or later. That brought the command erase repeat.
 func Rolls(ctx context.Context, binary string) (bool, error) {
-	help, err := exec.CommandContext(ctx, binary, "--help").Output()
-	return strings.Contains(string(help), "\n  init "), err
+	return helpHas(ctx, binary, "\n  repeat ", "erase")
+}
+
+func helpHas(ctx context.Context, binary, text string, command ...string) (bool, error) {
+	help, err := exec.CommandContext(ctx, binary, append(command, "--help")...).Output()
+	return strings.Contains(string(help), text), err
 }
 
 // Start founds a cluster, and waits until it is whole. The caller must Stop it.
 func Start(ctx context.Context, config Config) (r *Rig, err error) {
 	r = &Rig{Config: config, clusterKey: "first"}
+	if r.inits, err = helpHas(ctx, cmp.Or(r.OldBinary, r.Binary), "\n  init "); err != nil {
+		return nil, err
+	}
 	if out, err := exec.CommandContext(ctx, cmp.Or(r.OldBinary, r.Binary), "keys", "init", "--keys", r.keysPath()).CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("keys init: %w: %s", err, out)
 	}
@@ -137,7 +146,7 @@ func Start(ctx context.Context, config Config) (r *Rig, err error) {
 	}
 	r.start(r.all()...)
 	r.publish()
-	if r.OldBinary == "" || r.Rolls { // or the nodes found it by themselves
+	if r.inits { // or the nodes found it by themselves
 		r.must(r.init(ctx, r.Nodes[0], r.InitFlags...))
 	}
 	if err := errors.Join(r.err, r.waitWhole(ctx)); err != nil {

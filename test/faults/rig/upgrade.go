@@ -24,7 +24,7 @@ const backWithin = time.Minute
 
 // TrustOldWebhook passes on the secret that the OldBinary signs its posts with, which is not today's.
 func (r *Rig) TrustOldWebhook(ctx context.Context, trust func(secret string) error) error {
-	if r.FirstRelease || r.Rolls {
+	if r.FirstRelease || r.inits {
 		return nil
 	}
 	secret, err := exec.CommandContext(ctx, r.OldBinary, "keys", "webhook-secret", "--keys", r.keysPath()).Output()
@@ -34,8 +34,11 @@ func (r *Rig) TrustOldWebhook(ctx context.Context, trust func(secret string) err
 func (n *Nemesis) upgrade() error {
 	n.event.Fault.Incidents = !n.FirstRelease
 	replace, refusal := n.stopAndUpgrade, "unknown format version"
+	if n.inits {
+		refusal = "this release reads"
+	}
 	if n.Rolls {
-		replace, refusal = n.rollUpgrade, "this release reads"
+		replace = n.rollUpgrade
 	}
 	if err := replace(); err != nil {
 		return err

@@ -1,4 +1,4 @@
-// This program is built inside the source of release 4.0.0. It takes a recording on its input, and a room, a participant and a span
+// This program is built inside the source of an earlier release. It takes a recording on its input, and a room, a participant and a span
 // as its arguments. It prints that verdict's digest for each round from which on the other rooms can be out of reach.
 package main
 
