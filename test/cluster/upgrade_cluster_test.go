@@ -110,6 +110,7 @@ func stoppedCluster(t *testing.T, release string) *oldCluster {
 	// A node's name is its address, so the files that name the fixture's nodes are given this cluster's.
 	for i, node := range c.Nodes {
 		check(t, os.CopyFS(node.Dir, os.DirFS(filepath.Join(c.unzipped, fmt.Sprint("node", i)))))
+		forgetGateways(t, node.Dir)
 		for _, path := range []string{filepath.Join(node.Dir, "identity"), filepath.Join(node.Dir, "directory", "map")} {
 			if content, err := durable.ReadFile(vfs.Default, path); !errors.Is(err, fs.ErrNotExist) {
 				renamed := strings.NewReplacer(addresses...).Replace(string(content))

@@ -38,7 +38,7 @@ func TestTheVersionWaitsForAPausedEdgeOfTheReleaseBefore(t *testing.T) {
 
 	check(t, c.Restart(0))
 	signal(map[int]any{4: true, 5: "paused-edge", 6: "http://" + paused.Addr().String()})
-	c.restart(0, 1, 2)
+	c.restart(1, 2)
 	time.Sleep(8 * time.Second) // after which silence alone would have let the version rise
 	c.awaitVersion(placement.LeastClusterVersion)
 	eventually(t, "status to name the edge", func() error {

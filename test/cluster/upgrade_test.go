@@ -73,6 +73,7 @@ func fixtureNode(t *testing.T, release string, prepare func(dir string), flags .
 	c := emptied(t, release, 1)
 	node := &c.Nodes[0]
 	prepare(node.Dir)
+	forgetGateways(t, node.Dir)
 	node.Command = slices.DeleteFunc(node.Command, func(arg string) bool { return strings.HasPrefix(arg, "--peer") })
 	node.Command = append(node.Command, "--peer-address=fixture.invalid:7700", "--peer-listen="+node.Peer)
 	node.Command = append(node.Command, flags...)
@@ -83,6 +84,11 @@ func fixtureNode(t *testing.T, release string, prepare func(dir string), flags .
 	}
 	c.restart()
 	return c
+}
+
+// forgetGateways is for a fixture's directory, whose nodes now have other public ports. They would be awaited as edges that have crashed.
+func forgetGateways(t *testing.T, dir string) {
+	check(t, os.RemoveAll(filepath.Join(dir, "edges.hung")))
 }
 
 // foundAs founds a cluster of empty nodes that run a release's binary. A release before 4.0.0 has no init, and its nodes found one by themselves.

@@ -102,6 +102,7 @@ func (h *Host) recall() error {
 		return fmt.Errorf("%s belongs to node %s, not to %s", h.config.Dir, id.Addr, h.addr)
 	}
 	h.identity.Store(id)
+	h.tookAStop = id.Map != nil && id.Map.ClusterVersion() < placement.LeastClusterVersion
 	h.shutOutOld(id.Map)
 	return nil
 }

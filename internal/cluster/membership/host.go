@@ -38,6 +38,8 @@ type Host struct {
 	// identity is what is on disk. Its map is the one that the replicas follow.
 	identity    atomic.Pointer[identity]
 	remembering sync.Mutex
+	// tookAStop says that the node started on the map of a release from which no upgrade rolls.
+	tookAStop bool
 	// informed is set once that map has been the latest that a peer knew.
 	informed atomic.Bool
 	warnings atomic.Pointer[[]string]

@@ -16,14 +16,11 @@ func (h *Host) describe(_ context.Context, cluster *uint64) (*dispatch.Descripti
 		return nil, err
 	}
 	d := &dispatch.Description{
-		LatestClusterVersion: placement.LatestClusterVersion, OldClientsSilentFor: h.config.Server.OldClientsSilentFor(),
+		LatestClusterVersion: placement.LatestClusterVersion, OldClientsSilentFor: h.config.Server.OldClientsSilentFor(), OldEdges: h.oldEdges(),
 		Flags: h.config.Flags, Faults: h.faults(), Copies: map[uint32]dispatch.CopyDescription{}, Lagging: map[uint32]dispatch.CopyDescription{},
 	}
 	if warnings := h.warnings.Load(); warnings != nil {
 		d.Faults = append(d.Faults, *warnings...)
-	}
-	if m, _ := h.route.Map(); h.config.OldEdges != nil && m.ClusterVersion() < placement.LatestClusterVersion {
-		d.OldEdges = h.config.OldEdges()
 	}
 	if h.config.Speed != nil {
 		d.Speed = h.config.Speed()

@@ -56,6 +56,14 @@ func (h *Host) leaveOldRelease(ctx context.Context, m *placement.Map, nodes []*d
 	return true
 }
 
+// oldEdges names those that the version waits for. After an upgrade that took a stop, none of the earlier release would be served anyway.
+func (h *Host) oldEdges() []string {
+	if m, _ := h.route.Map(); h.config.OldEdges == nil || h.tookAStop || m.ClusterVersion() == placement.LatestClusterVersion {
+		return nil
+	}
+	return h.config.OldEdges()
+}
+
 func holdsVersion(d *dispatch.Description) bool {
 	return !d.Upgraded() || d.OldClientsSilentFor < oldClientsGoneAfter || len(d.OldEdges) > 0
 }
