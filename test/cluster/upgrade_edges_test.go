@@ -29,15 +29,15 @@ func TestTheVersionWaitsForAPausedEdgeOfTheReleaseBefore(t *testing.T) {
 	paused, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0") // which accepts nobody
 	check(t, err)
 	defer paused.Close()
-	signal := func(body map[int]any) {
+	signal := func(node int, body map[int]any) {
 		eventually(t, "the edge's signal", func() error {
-			_, err := edge.Call(t.Context(), c.Nodes[0].Peer, wayin.Method, cborenc.Marshal(body))
+			_, err := edge.Call(t.Context(), c.Nodes[node].Peer, wayin.Method, cborenc.Marshal(body))
 			return err
 		})
 	}
 
 	check(t, c.Restart(0))
-	signal(map[int]any{4: true, 5: "paused-edge", 6: "http://" + paused.Addr().String()})
+	signal(0, map[int]any{4: true, 5: "paused-edge", 6: "http://" + paused.Addr().String()})
 	c.restart(1, 2)
 	time.Sleep(8 * time.Second) // after which silence alone would have let the version rise
 	c.awaitVersion(placement.LeastClusterVersion)
@@ -47,7 +47,10 @@ func TestTheVersionWaitsForAPausedEdgeOfTheReleaseBefore(t *testing.T) {
 		}
 		return nil
 	})
-	signal(map[int]any{5: "paused-edge", 11: true})
+	for node := range c.Nodes {
+		signal(node, map[int]any{5: "paused-edge", 11: true})
+	}
+	check(t, paused.Close())
 	c.awaitLatestVersion()
 }
 
