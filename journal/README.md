@@ -133,6 +133,7 @@ Their figures cannot be measured again on the very same code.
 - [desk](desk.md): A help desk gets one private note for each ticket.
 - [unused-words](unused-words.md): Words that a reading leaves unused can have a ticket asked back. *Partly open.*
 - [whose-ticket](whose-ticket.md): Ask unless the writer's own words name one person, and list the episodes at other times.
+- [plain-forms](plain-forms.md): Know the plain forms, and doubt the rest.
 
 ## Incidents, timelines and the console
 
@@ -142,6 +143,8 @@ Their figures cannot be measured again on the very same code.
 - [after-an-event](after-an-event.md): An event's summary was first made from windows alone. *Partly superseded by [one-reader](one-reader.md).*
 - [console](console.md): How the console shows a keynote, and the ways into it.
 - [one-reader](one-reader.md): Pages are sums of people's own verdicts. *Partly open.*
+- [chronic-incidents](chronic-incidents.md): A chronic fault is one incident.
+- [exact-lists](exact-lists.md): A list of people is exact.
 
 ## Clients
 
@@ -161,6 +164,7 @@ Their figures cannot be measured again on the very same code.
 - [slow-entries](slow-entries.md): How large an entry a gateway gives a slow shard. *Partly superseded by [entries-in-flight](entries-in-flight.md).*
 - [entries-in-flight](entries-in-flight.md): A gateway has several entries in flight to each shard.
 - [bounds-on-real-nodes](bounds-on-real-nodes.md): The bounds on one request, tried on nodes with little memory.
+- [what-a-report-costs](what-a-report-costs.md): What a report costs.
 
 ## Replication and membership
 
@@ -181,6 +185,7 @@ Their figures cannot be measured again on the very same code.
 - [rpc-libraries](rpc-libraries.md): Our calls between processes, measured against gRPC, DRPC and Connect.
 - [detours](detours.md): A call gets around a broken link through another node.
 - [trial-or-replacement](trial-or-replacement.md): A restore records whether it is a trial.
+- [one-shard-goes-back](one-shard-goes-back.md): One shard goes back in time.
 
 ## Storage and erasure
 
@@ -194,6 +199,7 @@ Their figures cannot be measured again on the very same code.
 - [numbered-erasures](numbered-erasures.md): Erasures are numbered, and a restore repeats them before it serves.
 - [session-tombstones](session-tombstones.md): An erasure remembers the sessions that it covered, and not only its time.
 - [erased-data-returns](erased-data-returns.md): Four ways in which erased data returned were closed one by one, and why no ledger was built. *Partly open.*
+- [erasures-in-steps](erasures-in-steps.md): Erasures in steps.
 
 ## Deployment and upgrades
 

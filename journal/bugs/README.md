@@ -17,6 +17,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - ["No episode" was said of time that nobody had reported on](missing-is-not-health.md).
 - [A host whose sending broke off was misjudged](sending-broke-off.md).
 - [An outage ended when its tracks were removed](removed-tracks-cut-short.md).
+- [Others who had not reported were said to have shared no trouble](unreported-others-called-well.md).
 
 ### A fault and a switch, such as a mute, were confused
 
@@ -32,6 +33,8 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [A mute by a sender who does not report was `inconclusive`](silent-senders-mute.md).
 - [Paused tiles hid a slow encoder, and a wait for a key frame counted](paused-tiles-misled-the-sender.md).
 - [A loss within the wait for a key frame was excused](loss-in-the-key-frame-wait.md).
+- [The wrong thing was told first, or against the blame](observation-led-against-the-blame.md).
+- [Observations were true of one session, and false of the person](observations-of-one-session.md).
 
 ### A symptom was taken for its cause
 
@@ -128,6 +131,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [The allowance ran on for a stream that was refused for want of buffers](buffer-refusal-unnamed.md).
 - [A newcomer whose only gateway had lost the nodes was late](newcomer-at-cut-off-gateway.md).
 - [A hang that began while all nodes were down went unnoticed](hang-in-an-outage.md).
+- [Reports were late if their only gateway was stopped in good order](edge-says-goodbye.md).
 
 ### The watermark did not know what was owed
 
@@ -201,6 +205,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [A refresh left old verdicts in place, or asked in another zone](sheet-refresh-edited.md).
 - [A ticket, a line in one or a title passed for a sheet's header](sheet-wrong-header.md).
 - [A refresh overwrote the agent's own column](sheet-loses-own-column.md).
+- [A sheet's bare date was moved into the customer's zone, and the name Na was dropped](sheet-date-moved-to-another-zone.md).
 
 ### The wrong person was found, or nobody
 
@@ -214,6 +219,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [A ticket with no room did not find some forms of id](ticket-ids-with-marks.md).
 - [A ticket was taken for that of somebody who shared a name in it](ticket-unused-name.md).
 - [The lanes decided whom a question back offered](lanes-decide-who-is-offered.md).
+- [Words around a pasted complaint, or thanks to an agent, got another person's verdict](second-voice.md).
 
 ### A clear ticket was asked back
 
@@ -221,6 +227,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - ["I lost audio from the host at 20:41" was asked back](plain-tickets-asked-back.md).
 - [A choice that was typed as a ticket was asked back again](choice-in-an-unread-zone.md).
 - [A degree or a weekday beside a name cost a question](degree-after-a-name.md).
+- [Plain notes were asked back or misread](plain-notes-misread.md).
 
 ### Words on a time, a zone or a room were misread or passed over
 
@@ -240,6 +247,9 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - ["Since 20:00" got the wrong day, the wrong episode or none](ticket-since-misread.md).
 - [A ticket was judged at a time that its own text contradicts](ticket-unused-time.md).
 - [A trouble "since 20:40" was set aside for another time](ticket-since-set-aside.md).
+- ["It has happened again" got the verdict of the mail that it quoted](again-got-the-quoted-time.md).
+- [A complaint that was lost or misread got an all-clear](all-clear-for-another-complaint.md).
+- [A ticket was blamed on a fault that came after it](ticket-blamed-on-later-fault.md).
 
 ## Incidents, episodes and webhooks
 
@@ -277,6 +287,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [A process with an old map listed part of the incidents and relays](stale-lists.md).
 - [A summary left out a long room's first hour](summary-drops-first-hour.md).
 - [A final verdict lacked its incident after a slow look-up](verdict-lacks-incident.md).
+- [A large room's list of the affected was an unmarked estimate](list-was-an-estimate.md).
 
 ### The webhook missed an event, or got it out of order
 
@@ -284,6 +295,8 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [The webhook dropped events too soon](webhook-retries.md).
 - [The webhook passed over a sender whom few of a large room watched](webhook-room-size.md).
 - [A webhook heard `opened` after `ended`](webhook-out-of-order.md).
+- [A chronic relay's incident ended every half minute](chronic-incident-flaps.md).
+- [An erasure paged for an old incident](old-incident-paged.md).
 
 ### Pages read the reports otherwise than verdicts did
 
@@ -315,6 +328,9 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [One viewer's own fault hid a slow encoder from the list](juror-hides-slow-encoder.md).
 - [One juror, or one ended session, misled a page](odd-jurors-and-ended-sessions.md).
 - [Those whose reports are long were in no list, and lost nothing in a summary](long-reports-unlisted.md).
+- [A host's crash was drawn as healthy](crash-drawn-healthy.md).
+- [A list took losses from the fault beside it](faults-beside-each-other.md).
+- [People who never connected were on no page](never-connected-on-no-page.md).
 
 ## The console
 
@@ -337,6 +353,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [The link to a summary dropped the open time](summary-link-drops-time.md).
 - [Five more faults of the console](console-leftovers.md).
 - [The console said more than it knew, and lost what the agent had done](console-said-too-much.md).
+- [The console drew missing time green, and an estimate as exact](console-green-and-exact.md).
 
 ## Clients
 
@@ -386,6 +403,8 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [A backlog never passed a slow line](slow-line-backlog.md).
 - [The Kotlin client dialled only the first address of a name](kotlin-first-address.md).
 - [Shared trouble did not wake a sender in another lane](sender-in-another-lane.md).
+- [With many addresses, the browser client posted too late](browser-many-urls-late.md).
+- [One address's `Retry-After` kept a client from all the others](retry-after-blocks-other-urls.md).
 
 ## Help desks
 
@@ -404,6 +423,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [A question back was taken for final during an outage](desk-question-final.md).
 - [A complaint in Zendesk's messaging widget got no note](zendesk-messaging.md).
 - [The desk took two inconclusive verdicts for one](desk-two-inconclusive-verdicts.md).
+- [The desk noted billing tickets, and missed complaints](desk-had-its-own-complaints.md).
 
 ## Sign-in, keys and tokens
 
@@ -429,6 +449,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [Removed keys kept working](keys-not-followed.md).
 - [A sign-out at a node with other lists was not recorded](sign-out-at-another-list.md).
 - [A sign-out missed a tab at another node](sign-out-misses-other-node.md).
+- [A vouch undid sign-outs](vouch-undoes-sign-out.md).
 
 ### Somebody was let in, or kept out, wrongly
 
@@ -469,6 +490,9 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [Valid layouts took an edge past its memory](layouts-memory.md).
 - [Valid registrations killed a node of 1 GiB](registrations-memory.md).
 - [Every question summed the waiting reports again](waiting-reports-summed-again.md).
+- [A relay's list of the affected cost the square of its rooms](list-cost-the-square.md).
+- [One viewer's valid reports killed all three nodes](scattered-times-fill-memory.md).
+- [One viewer's silent tracks stalled a shard for 70 s](silent-tracks-stall-shard.md).
 
 ### Work went on past its deadline or its caller
 
@@ -520,6 +544,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [`init --as trial` said that the cluster "still runs on , so"](trial-names-no-node.md).
 - [`--as replacement` went on refusing the old tokens](replacement-keeps-refusing.md).
 - [A second rehearsal took the running cluster's tokens](second-rehearsal-takes-tokens.md).
+- [A rehearsal on another machine took itself for the replacement](rehearsal-on-another-machine.md).
 
 ### A vouch undid an erasure
 
@@ -527,6 +552,12 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [After a vouch, an erasure that was logged only by its hashes was not repeated](vouch-skips-hashed-erasure.md).
 - [After a vouch, a large room's erasure took early registrations for a later meeting](vouch-spares-large-room.md).
 - [After a vouch, an erased room stayed in the archive](vouch-leaves-erased-in-archive.md).
+- [A node with a damaged note of a vouch served erased names](damaged-vouch-file.md).
+- [A withheld shard still gave its votes](relay-page-shows-erased-room.md).
+- [`erase repeat` never finished, or refused long logs](repeat-never-finishes.md).
+- [After a vouch, an erased lane stayed if its room had been used again](reused-room-keeps-erased-lanes.md).
+- [After a vouch, an erasure that had found only notes was not repeated](notes-only-erasure-skipped.md).
+- [After a false vouch, older erasures were not repeated](repeats-reach-too-little.md).
 
 ### A restore did not repeat an erasure as it was made
 
@@ -550,6 +581,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [A restore refused audit logs that had been truncated under their writer](truncated-log-stops-restore.md).
 - [A restore misses the erasures that got 404 before 3.1.0](unlogged-erasures.md).
 - [A `left_at` after a restore stores a name that an earlier release erased](old-erasure-has-no-sessions.md).
+- [A restored cluster served nothing if a very large room had been erased since the backup](restore-after-large-erasure.md).
 
 ## Erasure and expiry
 
@@ -577,6 +609,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [A slow export served an erased room to its end](export-outlives-erasure.md).
 - [Packs from after the backup kept an erased room](packs-after-backup-unerased.md).
 - [An unfinished upload kept an erased room](upload-keeps-erased.md).
+- [A fast clock kept other rooms' expired reports on the disks](fast-clock-pins-history.md).
 
 ### An erasure or an expiry took too much
 
@@ -589,6 +622,9 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [A paused node made an abandoned erasure later](paused-node-erases-later.md).
 - [An earlier release's erasure dropped a new stay](old-erasure-voids-new-stay.md).
 - [An earlier release's erasure still dropped a stay of the next meeting](old-erasure-voids-batched-stay.md).
+- [`erase --data` erased the cluster of `FREEZEFRAME_URL`](data-flag-ignored.md).
+- [An earlier erasure took a later stay's `left_reason`](later-stay-loses-reason.md).
+- [The repeat of an erasure deleted later verdicts and links](repeat-takes-later-verdicts.md).
 
 ### An erasure failed, or was answered wrongly
 
@@ -598,6 +634,8 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [`erase person` never ended for somebody in many rooms](erase-person-never-ends.md).
 - [`erase room` gave up at once when the cluster was partly away](erase-room-without-a-time.md).
 - [A registration at an edge got 403 beside an erasure](edge-refused-beside-an-erasure.md).
+- [A repeat of an erased session got 409](erased-session-gets-409.md).
+- [A very large room could not be erased](large-room-not-erased.md).
 
 ## Backups and the archive
 
@@ -629,6 +667,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [`status` was content while the archive was left out](status-well-without-archive.md).
 - [`backup` replaced another cluster's backup from before 4.0.0](backup-replaces-old-stranger.md).
 - [`status` missed an archive that hung](status-misses-hung-archive.md).
+- [A restore ended every session that was registered since the backup](restore-ends-live-sessions.md).
 
 ## Exports and recordings
 
@@ -664,6 +703,8 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [A node crashed just when it needed a vouch](stranded-copy-panics.md).
 - [A vouch that was refused gave data up later](refused-vouch-kept.md).
 - [Leaders stood again for a loss that had not happened](overtaken-rejection.md).
+- [After a vouch, a new meeting met an erased one's tombstones](vouch-meets-erased-lanes.md).
+- [After a vouch, acknowledged reports were in no recording](vouch-orphans-lanes.md).
 
 ### An empty node founded or joined the wrong cluster
 
@@ -717,6 +758,8 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [After an upgrade, the allowance ran before any edge was back](upgrade-edges-last.md).
 - [The upgrade marked timely reports as late](upgrade-makes-late.md).
 - [A shard waited for ever if two disks were lost during the upgrade](upgrade-outlives-its-origin.md).
+- [Final incidents changed in an upgrade, and stayed final](incidents-changed-in-silence.md).
+- [`helm rollback` stopped nodes that held copies](rollback-stops-members.md).
 
 ## Tests and the fault harness
 

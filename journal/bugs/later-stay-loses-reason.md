@@ -12,4 +12,6 @@
 
 **Cost.** One look-up for each session that looks erased. Others pay nothing.
 
-**What is left.** If the next meeting uses the same session id for the same participant, a closing without `joined_at` cannot show which stay it means. It goes to the stay that the room has.
+**The fix made a new bug,** which an independent test of it found. If the next meeting used the same ids, a retry of the erased stay's ending put its reason on the new stay. An ending from before the erasure is now the erased stay's.
+
+**What is left.** With the same ids, a later `left_at` and no `joined_at`, a closing cannot show which stay it means. It goes to the stay that the room has.

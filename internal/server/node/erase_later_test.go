@@ -65,15 +65,24 @@ func TestAStayThatNoErasureConcernsKeepsItsLeftReason(t *testing.T) {
 
 func TestARepeatOfAnErasedSessionIsNoConflictWithTheNextMeetingsOfThatId(t *testing.T) {
 	withEachLayout(t, func(t *testing.T, c *cluster) {
-		for room, next := range map[string]string{"another person": "u-2", "the same person": "u-1"} {
-			erased := annaIn("s-1")
+		for i, scene := range []struct {
+			next                        string
+			withJoinedAt, leftByErasure bool
+		}{{next: "u-2", withJoinedAt: true}, {next: "u-2"}, {next: "u-1", withJoinedAt: true}, {next: "u-1", leftByErasure: true}} {
+			room, erased := fmt.Sprint("room", i), annaIn("s-1")
 			erased.JoinedAt = time.Now().Add(-time.Minute).UnixMilli()
+			repeat := closing(erased, "Kowalska", scene.withJoinedAt)
+			if scene.leftByErasure {
+				repeat.LeftAt = erased.JoinedAt + 1000
+			}
 			c.send(room, firstToJoin, erased)
 			after := justAfter(c.eraseAndLog(room, ""))
-			c.send(room, report.Session{ID: "s-0", Participant: "u-0"}, report.Session{ID: "s-1", Participant: next, Name: "Boris", JoinedAt: after})
-			erasedAt := c.sendAs(0, room, closing(erased, "Kowalska", true), report.Session{ID: "s-2", Participant: "u-3", Name: "Chen"})
-			if text := c.text(room); erasedAt == 0 || !strings.Contains(text, "Boris") || !strings.Contains(text, "Chen") || strings.Contains(text, "Kowalska") || strings.Contains(text, "left_at") {
-				t.Errorf("with %s, erased_at is %d and the room has %s", room, erasedAt, text)
+			c.send(room, report.Session{ID: "s-0", Participant: "u-0"}, report.Session{ID: "s-1", Participant: scene.next, Name: "Boris", JoinedAt: after})
+			erasedAt := c.sendAs(0, room, repeat, report.Session{ID: "s-2", Participant: "u-3", Name: "Chen"})
+			text := c.text(room)
+			newcomersStand := strings.Contains(text, "Boris") && strings.Contains(text, "Chen") && !strings.Contains(text, "left_at")
+			if erasedAt == 0 || !newcomersStand || strings.Contains(text, "Kowalska") {
+				t.Errorf("%+v: erased_at is %d, and the room has %s", scene, erasedAt, text)
 			}
 		}
 	})
@@ -98,11 +107,13 @@ func (c *cluster) issueOn(room string, people ...string) {
 func TestARepeatTakesOnlyTheNotesThatCanHaveTheErasedName(t *testing.T) {
 	withEachLayout(t, func(t *testing.T, c *cluster) {
 		c.send("earlier", firstToJoin, annaIn("a"))
+		c.send("before", firstToJoin)
+		c.issueOn("before", firstToJoin.Participant)
 		made := c.eraseAndLog("", "u-1")
 		c.eventually("the shards' time has passed the erasure", func() bool { return time.Now().UnixMilli() > made.At+1500 })
 		nameless, named, past := annaIn("a"), annaIn("a"), annaIn("a")
 		nameless.Name, past.JoinedAt = "", made.At-1000
-		rooms := map[string]report.Session{"nameless": nameless, "named": named, "past": past}
+		rooms := map[string]report.Session{"before": nameless, "nameless": nameless, "named": named, "past": past}
 		for room, anna := range rooms {
 			c.send(room, firstToJoin, anna)
 			c.issueOn(room, "u-1", firstToJoin.Participant)

@@ -69,21 +69,24 @@ func (e Eraser) endName(c *command.Erase, home *Lane) error {
 	if c.Repeats == 0 || e.Tombstones.BeforeRelease6 || !home.Age.ListsQuotes {
 		return e.removeQuotes(home)
 	}
-	cameBack, err := e.mayHaveComeBack(c, home)
-	if cameBack || err != nil {
-		return errors.Join(err, e.removeQuotes(home))
+	return e.removeQuotesAgain(c, home)
+}
+
+// removeQuotesAgain is removeQuotes for the repeat of an erasure. It spares a room that had nothing of the participant by then.
+// In any other it spares the later notes, unless some note has the name, which may then have come back.
+func (e Eraser) removeQuotesAgain(c *command.Erase, home *Lane) error {
+	quotedFrom, err := e.Notes.QuotedFrom(c.Participant, home.ID)
+	met, unread := e.Tombstones.SessionsOf(c.Lane.Room, c.Participant)
+	quoted := quotedFrom != 0
+	concerned := quoted && quotedFrom <= c.Repeats || slices.ContainsFunc(met, func(s command.ErasedSession) bool { return s.Since <= c.Repeats })
+	switch err := errors.Join(err, unread); {
+	case err != nil, !concerned:
+		return err
+	case quoted:
+		return e.removeQuotes(home)
 	}
 	home.Change(func() { home.NamesErased++ })
 	return e.Notes.RemoveNamedBy(home.ID, c.Repeats)
-}
-
-// mayHaveComeBack reports whether notes from after the erasure that a command repeats can have the name.
-// They can only if some note has it, and the room has had a session of theirs from before the erasure.
-func (e Eraser) mayHaveComeBack(c *command.Erase, home *Lane) (bool, error) {
-	quotedFrom, err := e.Notes.QuotedFrom(c.Participant, home.ID)
-	met, unread := e.Tombstones.SessionsOf(c.Lane.Room, c.Participant)
-	older := slices.ContainsFunc(met, func(s command.ErasedSession) bool { return s.Since <= c.Repeats })
-	return quotedFrom != 0 && (older || quotedFrom <= c.Repeats), errors.Join(err, unread)
 }
 
 // removeQuotes removes the notes that may quote a name, and outdates those that are on their way.

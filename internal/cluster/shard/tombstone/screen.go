@@ -64,6 +64,9 @@ func (s Set) Screen(r *Registration) (found Screening, _ error) {
 		if err == nil && f.erasedAt != 0 && !f.void && r.Lane != nil && !s.BeforeRelease6 {
 			f, err = s.judgeStored(r, &known, session, f)
 		}
+		if err == nil && !f.void {
+			err = s.noteRejoined(r, &known, session)
+		}
 		if err != nil {
 			return found, err
 		}
@@ -185,6 +188,8 @@ type erasures struct {
 	onlyClosed bool
 	// room is when a room of a home lane's id was last erased. An earlier release may have extended that up to ahead.
 	room, ahead int64
+	// unloaded is the time under unloadedKey.
+	unloaded int64
 	// names is when any name was last erased from the lane, and everywhere is the time under LatestPersonKey.
 	names, everywhere int64
 	// homeless says that a session may have a tombstone though its room has none.
@@ -210,6 +215,9 @@ func (s Set) concerning(r *Registration) (known erasures, _ error) {
 	known.everywhere, everywhereErr = s.read(LatestPersonKey)
 	if r.Home {
 		known.room, roomErr = s.latestOf(roomPrefix+r.scope(), everywherePrefix+InRoom(r.scope(), ""))
+	}
+	if known.room != 0 && roomErr == nil {
+		known.unloaded, roomErr = s.read(unloadedKey(r.Room))
 	}
 	if r.Home && known.everywhere != 0 {
 		_, known.homeless, homelessErr = s.session(homelessKey)

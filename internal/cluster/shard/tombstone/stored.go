@@ -49,16 +49,43 @@ func (s Set) judgeStored(r *Registration, known *erasures, session *report.Sessi
 
 // isAnothersID reports whether the room's session of that id is sure to be another stay, as when a backend counts from 1 in each meeting.
 func (s Set) isAnothersID(r *Registration, known *erasures, session, stored *report.Session) (bool, error) {
+	endedByErasure := session.LeftAt != 0 && session.LeftAt <= known.room
 	if stored != nil {
-		return stored.Participant != session.Participant || session.JoinedAt != 0 && session.JoinedAt != stored.JoinedAt, nil
+		joinedApart := session.JoinedAt != 0 && session.JoinedAt != stored.JoinedAt
+		endedBefore := session.JoinedAt == 0 && endedByErasure && stored.JoinedAt > known.room && r.Reload != known.room
+		return stored.Participant != session.Participant || joinedApart || endedBefore, nil
 	}
 	// Of a further lane's sessions the home has only the ids. But none of them is older than the erasure, unless some were loaded again.
-	if session.JoinedAt == 0 {
+	if known.mayBeLoaded() {
 		return false, nil
 	}
-	older, err := s.existedBy(r, session, known.room)
-	unloaded, unread := s.read(unloadedKey(r.Room))
-	return older && unloaded == known.room, errors.Join(err, unread)
+	renewal := *session
+	renewal.LeftAt = 0
+	older, err := s.existedBy(r, &renewal, known.room)
+	if session.JoinedAt != 0 || endedByErasure || err != nil {
+		return older || endedByErasure && session.JoinedAt == 0, err
+	}
+	rejoined, err := s.read(rejoinedKey(r.Room, session))
+	return older && rejoined != known.room, err
+}
+
+// mayBeLoaded is false only if the room is sure to have no session from before its id's erasure.
+func (e *erasures) mayBeLoaded() bool { return e.room == 0 || e.unloaded != e.room }
+
+func rejoinedKey(room string, session *report.Session) string {
+	return roomPrefix + sessionHash(room, session)
+}
+
+// noteRejoined is for a session that is stored. If it has the ids of an erased one, a registration with no joined_at may mean either from now on.
+func (s Set) noteRejoined(r *Registration, known *erasures, session *report.Session) error {
+	if known.room == 0 || session.JoinedAt == 0 || s.BeforeRelease6 {
+		return nil
+	}
+	_, erased, err := s.session(sessionKey(sessionHash(r.Room, session), 0))
+	if !erased {
+		return err
+	}
+	return s.raise(rejoinedKey(r.Room, session), known.room)
 }
 
 // storedBy is existedBy for a session that the room has, and the erasure of its name.
@@ -90,5 +117,6 @@ func unloadedKey(room string) string { return roomPrefix + Hash(room) + unloaded
 func (s Set) noteReload(r *Registration, known *erasures) {
 	if r.Reload != 0 && r.Reload == known.room && !s.BeforeRelease6 {
 		s.Table.Put(unloadedKey(r.Room), int64(0))
+		known.unloaded = 0
 	}
 }
