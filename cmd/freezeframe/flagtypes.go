@@ -31,6 +31,20 @@ func (d *days) Set(text string) error {
 
 func (d *days) String() string { return placement.FormatDuration(time.Duration(*d)) }
 
+// single is a text whose flag may not be repeated with another, where the last would win in silence.
+type single string
+
+func (s *single) Set(text string) error {
+	if *s != "" && text != string(*s) {
+		return fmt.Errorf("it is also given as %q", string(*s))
+	}
+	*s = single(text)
+	return nil
+}
+
+func (s *single) String() string { return string(*s) }
+func (*single) Type() string     { return "string" }
+
 // items is a list as people type it, or paste it from a file: commas or lines part the items, the spaces around them
 // mean nothing, and neither does an empty item. Double quotes keep a comma inside one. The flag may be repeated.
 type items []string

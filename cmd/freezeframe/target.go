@@ -33,7 +33,7 @@ func addTargetFlags(cmd *cobra.Command) *target {
 	flags := cmd.PersistentFlags()
 	t := &target{flags: flags}
 	flags.Var((*items)(&t.urls), "url", "the `URLs` of some nodes or edges; the next is tried if one is slow or away")
-	flags.StringVar(&t.dir, "data", "", "the `directory` of a local cluster, as given to up")
+	flags.Var((*single)(&t.dir), "data", "the `directory` of a local cluster, as given to up")
 	flags.StringVar(&t.keys, "keys", "", "with --url: the cluster's keys `file`")
 	flags.StringVar(&t.ca, "ca", "", "with --url: a PEM `file` of certificates to trust, in place of the system's")
 	setRivals(flags, []string{"data"}, remoteFlags)

@@ -44,6 +44,10 @@ func execute(t *testing.T, args ...string) (code int, said string) {
 
 func TestAChangeReachesOnlyTheClusterThatTheCommandLineNames(t *testing.T) {
 	production, scratch := newStandIn(t, "aa01", false), newStandIn(t, "bb02", false)
+	stranger := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, `{"error": {"code": "unauthorized"}}`, http.StatusUnauthorized)
+	}))
+	defer stranger.Close()
 	t.Setenv("FREEZEFRAME_KEY", "key")
 	cases := map[string]struct {
 		url, data, keys string // in the environment
@@ -59,6 +63,8 @@ func TestAChangeReachesOnlyTheClusterThatTheCommandLineNames(t *testing.T) {
 		"two variables for two clusters":             {url: production.url, data: scratch.dir, refused: true},
 		"two URLs of two clusters":                   {flags: []string{"--url", production.url + "," + scratch.url}, refused: true},
 		"a directory that is no cluster's":           {url: production.url, flags: []string{"--data", t.TempDir()}, refused: true},
+		"two directories":                            {flags: []string{"--data", production.dir, "--data", scratch.dir}, refused: true},
+		"a URL that refuses the key":                 {flags: []string{"--url", stranger.URL + "," + scratch.url}, refused: true},
 		"an empty directory":                         {url: production.url, flags: []string{"--data", ""}, refused: true},
 		"an empty URL":                               {data: production.dir, flags: []string{"--url", ""}, refused: true},
 		"keys without a URL":                         {data: production.dir, flags: []string{"--keys", "keys.json"}, refused: true},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"example.com/freezeframe/internal/apiclient"
 	"example.com/freezeframe/internal/cluster/dispatch"
+	"example.com/freezeframe/internal/lib/apierr"
 )
 
 // locateWithin is what a node that hangs adds to a command. A status takes a second if another node does.
@@ -32,12 +34,13 @@ func locate(ctx context.Context, client *apiclient.Client) (whereabouts, error) 
 	defer cancel()
 	found := whereabouts{urls: client.URLs()}
 	answers := make([]dispatch.Status, len(found.urls))
+	keyRefused := make([]bool, len(found.urls))
 	var asking sync.WaitGroup
 	for i, node := range found.urls {
 		asking.Go(func() {
-			if text, err := client.StatusAt(ctx, node); err == nil {
-				_ = json.Unmarshal(text, &answers[i]) // what is no status names no cluster
-			}
+			text, err := client.StatusAt(ctx, node)
+			_ = json.Unmarshal(text, &answers[i]) // what is no status names no cluster
+			keyRefused[i] = apierr.Is(err, apierr.Unauthorized)
 		})
 	}
 	asking.Wait()
@@ -50,6 +53,9 @@ func locate(ctx context.Context, client *apiclient.Client) (whereabouts, error) 
 			return found, usagef("%s serves cluster %s, and %s serves cluster %s, so nothing was changed; give the URLs of one cluster",
 				redacted(found.answeredAt), found.status.Cluster, redacted(found.urls[i]), answer.Cluster)
 		}
+	}
+	if i := slices.Index(keyRefused, true); i >= 0 && found.status != nil {
+		return found, usagef("%s refuses the key that %s takes, and may serve another cluster, so nothing was changed", redacted(found.urls[i]), redacted(found.answeredAt))
 	}
 	return found, nil
 }

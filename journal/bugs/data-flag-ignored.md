@@ -10,6 +10,8 @@
 Two flags or two variables that name different clusters are refused. So are an empty `--url` or `--data`, and `--keys` without a URL, which all fell back to whatever cluster ran on the machine.
 A command that changes a cluster first asks each of its URLs which cluster it serves, refuses if they differ, and says afterwards what it did where. `status` and `erase` say if that is a trial.
 
+An independent test of that found two more ways to name two clusters: `--data` twice, and a URL that refuses the key. Both are refused.
+
 **Tests.** `TestAChangeReachesOnlyTheClusterThatTheCommandLineNames` and `TestATrialSaysSo`.
 
 **Cost.** One more request to each URL, and up to 2 s if one of them hangs.

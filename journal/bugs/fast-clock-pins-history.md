@@ -6,7 +6,7 @@
 
 **Cause.** A segment was kept until the median of its blocks had expired. Each 32 s of marks is a block, so one session could supply most of them.
 
-**Fix.** The median is that of the bytes, and a block that ends over an hour after the present has no say in it. No segment is due more than a day after the present, so those that an earlier release has put off are looked at again.
+**Fix.** The median is that of the bytes, and a block that ends over five minutes after the present has no say in it. Nor is one waited for that ends so long after the block before it, as an independent test of the first fix showed that a clock 55 minutes ahead still held the others. No segment is due more than a day after the present, so those that an earlier release has put off are looked at again.
 
 **Test.** `TestAFastClockKeepsNoOtherLanesBlocksOnTheDisk`.
 

@@ -16,9 +16,10 @@ import (
 
 // All in ms.
 const (
-	// strayTime is how far a block may end after the middle of its segment, or after the present,
-	// and still be waited for. One from a wild clock is moved out instead.
+	// strayTime is how far a block may end after the middle of its segment and still be waited for. One from a wild clock is moved out instead.
 	strayTime = 3_600_000
+	// strayGap is the same after the block before it, and after the present. Seals follow each other more closely.
+	strayGap = 300_000
 	// lookAheadAtMost is how far after the present a segment may be due.
 	lookAheadAtMost = 24 * strayTime
 )
@@ -105,7 +106,7 @@ func (s *Store) dueOf(blocks []stored) int64 {
 	slices.SortFunc(blocks, func(a, b stored) int { return cmp.Compare(a.Ends.To, b.Ends.To) })
 	earliest := blocks[0].Ends.To
 	if now := s.now.Load(); now != 0 {
-		blocks = slices.DeleteFunc(blocks, func(b stored) bool { return b.Ends.To > max(earliest, now+strayTime) })
+		blocks = slices.DeleteFunc(blocks, func(b stored) bool { return b.Ends.To > max(earliest, now+strayGap) })
 	}
 	half := 0
 	for i := range blocks {
@@ -116,9 +117,13 @@ func (s *Store) dueOf(blocks []stored) int64 {
 		half -= b.contentBytes()
 		return half <= 0
 	})
-	usualUntil := blocks[middle].Ends.To + strayTime
-	usual := slices.DeleteFunc(blocks, func(b stored) bool { return b.Ends.To >= usualUntil })
-	return usual[len(usual)-1].Ends.To
+	due, latest := blocks[middle].Ends.To, blocks[middle].Ends.To+strayTime
+	for _, b := range blocks[middle:] {
+		if b.Ends.To < latest && b.Ends.To <= due+strayGap {
+			due = b.Ends.To
+		}
+	}
+	return due
 }
 
 // rewrite moves a segment's live blocks, if it has any, to a new one, and removes it.

@@ -222,7 +222,8 @@ func TestAFastClockKeepsNoOtherLanesBlocksOnTheDisk(t *testing.T) {
 		knowsTime bool
 	}{
 		"most blocks": {ahead: 3 * hour, bytesEach: 20}, "most bytes": {ahead: 3 * hour, bytesEach: 5000, knowsTime: true},
-		"a year ahead": {ahead: 365 * 24 * hour, bytesEach: 5000, knowsTime: true},
+		"under an hour ahead": {ahead: hour / 2, bytesEach: 20},
+		"a year ahead":        {ahead: 365 * 24 * hour, bytesEach: 5000, knowsTime: true},
 	} {
 		disk, rng := vfs.NewMem(), rand.New(rand.NewPCG(4, 4))
 		s := open(t, disk)
