@@ -11,7 +11,7 @@ A report's bytes say little of what it takes. One that is [alone in its half min
 | refuse reports from far-off times | A clock can be a year off, and such reports are promised to be kept |
 | refuse in `Apply` by what the book has really opened | That depends on when each copy has sealed, so copies would differ |
 | tell the gateway the real cost with each outcome | 2 MiB of such reports, which take 300 MB, are under way before the first outcome |
-| drop at once the notes that the next pruning would drop | Each note takes a serial number. Copies of two releases would part for good |
+| drop at once the notes that the next pruning would drop | Each note takes a serial number, so copies of two releases would part. It came back for old logs: see below |
 | **count the real growth in the shard, and bound it for each session at the gateway** | Chosen |
 
 ## The two parts
@@ -25,6 +25,7 @@ A seeded test draws odd habits, passes them through a gateway, and weighs a shar
 ## A wrong guess
 
 A log of 5.0.0 with such reports replayed within its memory, and the nodes were killed all the same. The pass that follows an upgrade read the whole lane into a fresh book, which took 690 MB.
+With that mended there were still 12 kills: between two prunings the log made 1.5 million notes of trouble on far-off times, and each seal copied them. So a book with 100,000 notes takes no more of those, and all copies number their notes anew at cluster version 8.
 
 ## Cost
 

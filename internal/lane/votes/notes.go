@@ -49,5 +49,5 @@ func ReportsIn(count int) int { return int(int64(count) & (1<<countBits - 1)) }
 // newSigns runs under mu.
 func (b *Book) newSigns() incident.Signs {
 	b.serial++
-	return incident.Signs{Broad: int(b.serial % (1 << numberBits) << countBits)}
+	return signsNumbered(b.serial)
 }

@@ -15,6 +15,7 @@ import (
 // State is a book, but for its pages, as plain values to store.
 type State struct {
 	Advanced, Pruned, Born, Lease, Overdue int64
+	Expired                                int64 `cbor:",omitempty"`
 	Rest                                   progress
 	Relays                                 []relayState
 	Debtors                                watermark.Debtors `cbor:",omitzero"`
@@ -57,7 +58,7 @@ func (b *Book) Seal() *Sealed {
 	b.epoch++
 	b.open.Clear()
 	s := &Sealed{pages: map[string][]*page{}, State: State{
-		Advanced: b.advanced, Pruned: b.pruned, Born: b.born, Lease: b.lease, Overdue: b.overdue, Rest: b.rest, Debtors: b.debtors.Clone(),
+		Advanced: b.advanced, Pruned: b.pruned, Born: b.born, Lease: b.lease, Overdue: b.overdue, Expired: b.expired, Rest: b.rest, Debtors: b.debtors.Clone(),
 		Notices: b.notices.State(),
 	}}
 	b.mu.Lock()
@@ -95,7 +96,7 @@ func (b *Book) Stored(index uint64) {
 func Restore(s *State, index uint64) *Book {
 	b := NewBook()
 	b.advanced, b.pruned, b.born, b.lease, b.rest, b.sealed = s.Advanced, s.Pruned, s.Born, s.Lease, s.Rest, index
-	b.overdue, b.serial = s.Overdue, s.Serial
+	b.overdue, b.expired, b.serial = s.Overdue, s.Expired, s.Serial
 	b.recount, b.deferred, b.wanted = s.Recount, s.Deferred, s.Wanted
 	maps.Copy(b.erased, s.Erased)
 	maps.Copy(b.pieces, s.Pieces)

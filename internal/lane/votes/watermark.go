@@ -96,7 +96,7 @@ func (b *Book) Advance(logTime watermark.LogTime, now bool, lanes watermark.Lane
 	startAll := slices.ContainsFunc(b.everyRelay, func(r *relay) bool { return r.Started != 0 && r.Started < logTime.Now-startAllAfter })
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.overdue, b.starts = logTime.Overdue, nil
+	b.overdue, b.expired, b.starts = logTime.Overdue, logTime.Expired, nil
 	started := b.nextStart(logTime.Now)
 	move := func(p *progress) {
 		limit := limits.Strict
