@@ -42,6 +42,9 @@ type keptVotes struct {
 }
 
 func (s *sharedVotes) Votes(ctx context.Context, q *VotesQuestion) (*Votes, error) {
+	if q.Room != "" {
+		return s.Relays.Votes(ctx, q) // no other juror shares that room's
+	}
 	all := new(Votes)
 	for _, want := range q.Wants {
 		blocks, err := s.blocksOf(ctx, *q, want)

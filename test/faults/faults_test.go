@@ -20,7 +20,7 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	result, err := run{dir: dir, seed: 1, progress: t.Output(), schedule: []string{
+	result, err := run{dir: dir, seed: 1, panel: true, progress: t.Output(), schedule: []string{
 		rig.Calm, "isolate", "clock", "power-all", "corrupt-log", "stale-majority", "corrupt-history", "fsync-fails-all", "wipe", "outage-paused", "overlap", "backup",
 	}}.execute(context.Background())
 	if err != nil {
@@ -32,11 +32,14 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 	}
 	for _, p := range []check.Promise{
 		check.Durable, check.Once, check.Whole, check.FinalStands, check.SameAsOffline, check.Monotonic, check.NotEarly, check.RightTime,
-		check.UpToDate, check.Timelines, check.OtherRooms, check.Clients, check.Understood, check.Erased, check.Expires, check.Restores,
+		check.UpToDate, check.Timelines, check.OtherRooms, check.Clients, check.Understood, check.Erased, check.Expires, check.Restores, check.Held,
 	} {
 		if result.Checked[p] == 0 {
 			t.Errorf("the run never put %s to the test", p)
 		}
+	}
+	if result.Counts[check.Observed] == 0 {
+		t.Error("no verdict with observations was held against a replay")
 	}
 	if err := os.RemoveAll(dir); err != nil {
 		t.Error(err)
@@ -48,7 +51,7 @@ func TestMutantsFitTheSource(t *testing.T) {
 	patched := maps.Clone(mutants)
 	patched["the hook for slow-apply"] = mutant{patch: rig.ApplyHook}
 	patched["the brief assignments of the drill large-brief"] = mutant{patch: rig.BriefAssignments}
-	patched["the small panel of --panel"] = mutant{patch: rig.SmallPanel}
+	patched["the small panel"] = mutant{patch: rig.SmallPanel}
 	for name, m := range patched {
 		source, err := os.ReadFile(filepath.Join("..", "..", m.patch.File))
 		if n := strings.Count(string(source), m.patch.Old); err != nil || n != 1 {

@@ -50,6 +50,7 @@ func newRunCommand() *cobra.Command {
 			if len(names) == 0 {
 				return errors.New("the faults of the archive need --archive")
 			}
+			r.panel = r.panel && r.oldBinary == "" // which has the real threshold
 			r.schedule, err = rig.Schedule(r.seed, count, names)
 			if err != nil {
 				return err
@@ -68,9 +69,7 @@ func newRunCommand() *cobra.Command {
 	// Adds the archive's faults; it has no gain to measure. Off, as a default cluster has no archive.
 	// Turn it on after a change to history, and before a release. See journal/fault-harness.md.
 	cmd.Flags().BoolVar(&r.archive, "archive", false, fmt.Sprintf("move history to an archive after %s, and add its faults", rig.KeepLocal))
-	// Checks the panel in place of the probes on everybody; it has no gain to measure. Off, as most rooms have no panel.
-	// Turn it on after a change to lanes or rounds, and before a release. See journal/panel.md.
-	cmd.Flags().BoolVar(&r.panel, "panel", false, fmt.Sprintf("build the cluster so that rooms of over %d have a panel", rig.SmallPanelFrom))
+	cmd.Flags().BoolVar(&r.panel, "panel", true, fmt.Sprintf("build the cluster so that rooms of over %d have a panel, unless it is upgraded", rig.SmallPanelFrom))
 	cmd.Flags().Uint64Var(&r.seed, "seed", 1, "fixes the faults, their victims and lengths, and the clients' habits")
 	cmd.Flags().IntVar(&count, "faults", 0, "how many faults to inflict (default: one round of all)")
 	cmd.Flags().StringSliceVar(&names, "only", rig.Names(), "the `faults` to draw from")
@@ -134,6 +133,9 @@ func newCheckCommand() *cobra.Command {
 		Use: "check RECORD", Short: "Check the record of an earlier run", Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
 			options.Dir = filepath.Dir(args[0])
+			if options.OldBinary != "" {
+				options.PanelFrom = 0
+			}
 			if options.Binary == "" {
 				options.Binary, _ = filepath.Abs(filepath.Join(options.Dir, "freezeframe"))
 			}
@@ -142,7 +144,7 @@ func newCheckCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&options.Binary, "binary", "", "the `path` of the cluster's freezeframe, for diagnose (default: the one beside the record)")
 	cmd.Flags().StringVar(&options.OldBinary, "upgrade-from", "", "the `binary` with which the run began, if it was an upgrade")
-	cmd.Flags().IntVar(&options.PanelFrom, "panel-from", 0, fmt.Sprintf("the `audience` above which that binary uses a panel: %d after a run with --panel", rig.SmallPanelFrom))
+	cmd.Flags().IntVar(&options.PanelFrom, "panel-from", rig.SmallPanelFrom, "the `audience` above which that binary uses a panel: 0 after a run that had none")
 	cmd.Flags().BoolVar(&options.Timed, "timed", true, timedUsage)
 	return cmd
 }

@@ -110,13 +110,14 @@ func (c *checker) availability() {
 				continue
 			}
 			answered := c.answered(e)
+			took := max(0, e.End-e.Start-e.Wait) // the time for which it asked to wait does not count
 			if e.Kind == record.Ticket && answered {
-				tickets.Answered = append(tickets.Answered, e.End-e.Start)
+				tickets.Answered = append(tickets.Answered, took)
 			} else if e.Kind == record.Ticket {
 				tickets.Failed++
 			}
 			if c.Timed && e.Kind == record.Ticket {
-				c.hold(Prompt, answered && e.End-e.Start <= ticketLimit, e, "status %d after %d ms %s", e.Status, e.End-e.Start, e.Error)
+				c.hold(Prompt, answered && took <= ticketLimit, e, "status %d after %d ms %s", e.Status, e.End-e.Start, e.Error)
 			}
 			if c.Timed && f.Fault.Graceful {
 				c.hold(Seamless, answered, e, "status %d: %s", e.Status, e.Error)

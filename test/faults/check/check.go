@@ -44,6 +44,7 @@ const (
 	ClearRefusal  Promise = "clear-refusal"   // a valid request fails only with 429 or 503, a reason and Retry-After
 	Recovers      Promise = record.Recovers   // no process crashes, and service resumes when the faults end
 	Prompt        Promise = "prompt"          // with one process away, tickets are answered within 2 s
+	Held          Promise = "held"            // a ticket that asks to wait is answered when there is news or the time is up, and no sooner
 	Seamless      Promise = "seamless"        // a rolling restart fails no request at the other processes
 	Overload      Promise = "overload"        // an overloaded cluster goes on saving, and service is normal within 10 s of the end
 	Archive       Promise = "archive"         // an archive that fails stops neither reports nor recent tickets
@@ -62,7 +63,7 @@ const (
 
 var promises = []Promise{
 	Durable, Once, Whole, FinalStands, SameAsOffline, UpToDate, Timelines, OtherRooms, Incidents, Webhook, Outvoted, Clients, Understood, Erased, Expires, Restores,
-	Monotonic, NotEarly, RightTime, ClearRefusal, Recovers, Prompt, Seamless, Overload, Archive,
+	Monotonic, NotEarly, RightTime, ClearRefusal, Recovers, Prompt, Held, Seamless, Overload, Archive,
 	Keys, Strangers, OffDisk, Inherited, Relays, Balanced, Exports, Links, Timely, Contained, Agreed,
 }
 
@@ -142,6 +143,7 @@ func Events(events []*record.Event, options Options) (*Result, error) {
 		c.recalls(r)
 		c.stays(r)
 		c.coverage(r)
+		c.heldTickets(r)
 		c.census(r)
 		c.order(r)
 		c.watermarks(r)

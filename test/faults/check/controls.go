@@ -42,11 +42,13 @@ func (b *ballot) sort(presenceOf func(vote) presence) (sure relayvote.Counts, do
 	return sure, doubtful
 }
 
-// sightOf goes by the promise that an answer reads all that was acknowledged before it, but for the lag of a provisional one.
-func sightOf(e *record.Event) sight {
-	since := e.Start - lagOf(e)
+// sightOf goes by the promise that an answer reads all that was acknowledged before it, but that a provisional one may lag in rooms other than its own.
+func sightOf(own *room, e *record.Event) sight {
 	return func(b *ballot) (relayvote.Counts, []vote) {
-		erasing := b.room.erasure.mayShow(e)
+		since, erasing := e.Start, b.room.erasure.mayShow(e)
+		if b.room != own {
+			since -= lagOf(e)
+		}
 		switch {
 		case b.room.erasure.acked < since:
 			return relayvote.Counts{}, nil
@@ -65,8 +67,8 @@ func sightOf(e *record.Event) sight {
 	}
 }
 
-// firstSightOf is what the same question may have read when it was first final: with any rooms that are erased since and, if it counts late reports, without any that can be late.
-func (h *history) firstSightOf(e *record.Event) sight {
+// firstSightOf is what the same question may have read when it was first final: with any rooms that are erased since and, if it counts late reports, without any of another room that can be late.
+func (h *history) firstSightOf(own *room, e *record.Event) sight {
 	return func(b *ballot) (relayvote.Counts, []vote) {
 		return b.sort(func(v vote) presence {
 			switch {
@@ -74,7 +76,7 @@ func (h *history) firstSightOf(e *record.Event) sight {
 				return absent
 			case b.room.erasure.mayShow(e) || !v.mustShow(e):
 				return inDoubt
-			case e.Verdict.Late > 0 && h.mayBeBehindItsRelay(b.second*1000, v.registered, v.acked):
+			case e.Verdict.Late > 0 && b.room != own && h.mayBeBehindItsRelay(b.second*1000, v.registered, v.acked):
 				return inDoubt
 			}
 			return present
@@ -173,10 +175,10 @@ func (h *history) someDigest(r *room, e *record.Event, sight sight, same bool) b
 // A digest that differs from the one on all reports is then right.
 func (h *history) controlExplains(r *room, e *record.Event) bool {
 	closing := &record.Event{Start: never - 1, End: never - 1}
-	return h.someDigest(r, e, sightOf(closing), false) && h.someDigest(r, e, sightOf(e), true)
+	return h.someDigest(r, e, sightOf(r, closing), false) && h.someDigest(r, e, sightOf(r, e), true)
 }
 
 // controlMayRevise reports whether late votes or erased rooms on other relays can have changed a ticket's digest.
 func (h *history) controlMayRevise(r *room, e *record.Event) bool {
-	return h.someDigest(r, e, h.firstSightOf(e), false)
+	return h.someDigest(r, e, h.firstSightOf(r, e), false)
 }

@@ -99,6 +99,9 @@ func (c *checker) replays() error {
 				if len(e.Verdict.Strangers) > 0 {
 					c.Counts["answers held against a replay: tickets with other rooms as witnesses"]++
 				}
+				if e.View.Fields["observations"] != 0 {
+					c.Counts[Observed]++
+				}
 				if len(r.sessions) > 1024 {
 					c.Counts["answers held against a replay: on keynotes"]++
 				}
@@ -149,6 +152,7 @@ func (c *checker) replay(r *room, found func(e *record.Event, fault string)) err
 // oracle is the offline desk on what had been acknowledged before a moment.
 type oracle struct {
 	at    int64
+	room  *room
 	rooms *offline.Rooms
 	// poll gives the controls. Even a room that has its relays to itself reads one, if they look chronic.
 	poll poll
@@ -166,7 +170,7 @@ func (h *history) oracleAt(r *room, at int64, parsed map[*made]*report.Report) (
 			return nil, err
 		}
 	}
-	return &oracle{at: at, rooms: rooms, poll: h.poll, answers: map[asked]record.View{}}, nil
+	return &oracle{at: at, room: r, rooms: rooms, poll: h.poll, answers: map[asked]record.View{}}, nil
 }
 
 // addTo adds what had been acknowledged before a moment.
@@ -204,7 +208,7 @@ func (r *room) addTo(rooms *offline.Rooms, at int64, parsed map[*made]*report.Re
 
 // faultOf says how an answer differs from the oracle's, if it does.
 func (o *oracle) faultOf(e *record.Event) (fault string) {
-	for want, err := range o.views(e, sightOf(e)) {
+	for want, err := range o.views(e, sightOf(o.room, e)) {
 		if err != nil {
 			return fmt.Sprint("is answered, and offline it is not: ", err)
 		}

@@ -26,7 +26,7 @@ func (c *checker) totals(r *room, export *record.Event) error {
 	seconds := relayvote.SecondsOver(clock.Span{From: host.joined, To: host.reports[len(host.reports)-1].end})
 	for second := seconds.First; second < seconds.Next; second++ {
 		one := relayvote.Seconds{First: second, Next: second + 1}
-		around := &surrounded{poll: c.poll, sight: sightOf(export), choice: func(*room, vote) bool { return false }}
+		around := &surrounded{poll: c.poll, sight: sightOf(r, export), choice: func(*room, vote) bool { return false }}
 		want := countsOf(relayvote.AddUp(around.pieces(one), one))
 		if around.chose {
 			continue

@@ -10,8 +10,11 @@ import (
 // owedAfter is how old, in ms, an unsent report must be before a verdict has to say that it is owed.
 const owedAfter = 5000
 
-// OfPanel is a key of a Result's Counts.
-const OfPanel = "verdicts that rest on a panel"
+// Keys of a Result's Counts.
+const (
+	OfPanel  = "verdicts that rest on a panel"
+	Observed = "answers held against a replay: verdicts with observations"
+)
 
 // coverage checks that each verdict counts all that was acknowledged before it, nothing twice, and owns up to what is missing.
 func (c *checker) coverage(r *room) {

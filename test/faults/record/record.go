@@ -111,6 +111,9 @@ type Event struct {
 	Hash      uint32           `json:"hash,omitzero"`
 	// All says that a Ticket asked for all its witnesses.
 	All bool `json:"all,omitzero"`
+	// Wait is the ms for which a Ticket asked to be held, and Since the digest that it gave.
+	Wait  int64  `json:"wait,omitzero"`
+	Since string `json:"since,omitzero"`
 	// Culprit is the true one, in a Ticket that was asked when all reports were in.
 	Culprit string `json:"culprit,omitzero"`
 	// Awaits says that a Ticket reads other rooms, all of which were registered before any of them reported.

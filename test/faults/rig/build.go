@@ -25,10 +25,10 @@ var ApplyHook = Patch{
 // Until then an erasure visits that lane anyway, so without this no run would show whether it finds a name in the lanes at rest.
 var BriefAssignments = Patch{File: "internal/cluster/shard/retire.go", Old: "assignmentLife = 30 * 60_000", New: "assignmentLife = 10_000"}
 
-// SmallPanelFrom is under the audience of the workload's keynotes.
-const SmallPanelFrom = 1000
+// SmallPanelFrom lies between the audiences of the workload's two sizes of keynote.
+const SmallPanelFrom = 2000
 
-// SmallPanel gives those keynotes a panel, and lanes for it.
+// SmallPanel gives the larger ones a panel, and lanes for it.
 var SmallPanel = Patch{File: "internal/lane/panel/panel.go", Old: "From = 65_536", New: fmt.Sprint("From = ", SmallPanelFrom)}
 
 // Build makes dir/freezeframe with the fault hooks and the patches, and returns its path. It must run inside the module.

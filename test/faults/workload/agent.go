@@ -34,6 +34,30 @@ func (w *Workload) exactly(ctx context.Context, e *record.Event) *record.Event {
 	return w.verdict(ctx, e, "/v1/rooms/"+e.Room+"/verdict?"+spanQuery(e.Question).Encode())
 }
 
+// heldFor outlasts the allowance of a local run, so that some tickets are held until they are final.
+const heldFor = 10 * time.Second
+
+// hold asks to wait until the verdict is no longer provisional or, if since is set, has another digest than that.
+func (w *Workload) hold(ctx context.Context, node string, r *room, q record.Question, since string) *record.Event {
+	e, query := r.event(record.Ticket, node), spanQuery(q)
+	e.Question, e.Wait, e.Since = q, heldFor.Milliseconds(), since
+	query.Set("wait", fmt.Sprint(e.Wait))
+	if since != "" {
+		query.Set("since", since)
+	}
+	return w.verdict(ctx, e, "/v1/rooms/"+r.id+"/verdict?"+query.Encode())
+}
+
+// follow has a question held at some process in both ways, as a console and a desk do.
+func (w *Workload) follow(ctx context.Context, turn int, r *room, q record.Question) {
+	if w.Upgrading.Load() {
+		return
+	}
+	since := w.ticket(ctx, w.node(turn), r, q).Verdict.Digest
+	w.agents.Go(func() { w.hold(ctx, w.node(turn+1), r, q, since) })
+	w.agents.Go(func() { w.hold(ctx, w.node(turn+2), r, q, "") })
+}
+
 func (w *Workload) allWitnesses(ctx context.Context, node string, r *room, q record.Question) *record.Event {
 	e := r.event(record.Ticket, node)
 	e.Question, e.All = q, true
@@ -41,7 +65,7 @@ func (w *Workload) allWitnesses(ctx context.Context, node string, r *room, q rec
 }
 
 func (w *Workload) verdict(ctx context.Context, e *record.Event, path string) *record.Event {
-	w.call(ctx, e, ticketPatience, w.AgentKey, path, nil, func(text []byte) (err error) {
+	w.call(ctx, e, ticketPatience+time.Duration(e.Wait)*time.Millisecond, w.AgentKey, path, nil, func(text []byte) (err error) {
 		e.View, err = record.ReadView(text)
 		if err == nil {
 			e.Verdict, err = record.ReadVerdict(text)

@@ -21,7 +21,7 @@ const (
 	// settingTakes is how long a changed setting needs to reach the shards. If it needs longer, a keynote has more lanes.
 	settingTakes = 700 * time.Millisecond
 	// keynoteSize leaves a second lane of a middle size, which stores its windows only when it is sealed.
-	// Every other keynote is larger by two more lanes.
+	// Every other keynote, from the first on, is larger by two more lanes.
 	keynoteSize = WideLane + 150
 	// replayLength is the ms of reports in a replayed room, and keynoteAge makes all that its verdicts read lie in the past.
 	replayLength = 2 * spanLength
@@ -89,7 +89,7 @@ func deliverAll(ctx context.Context, parcels []parcel) {
 }
 
 func (w *Workload) keynote(ctx context.Context, rng *rand.Rand) {
-	r := w.pastRoom("keynote", keynoteSize+2*WideLane*rng.IntN(2), keynoteAge, rng)
+	r := w.pastRoom("keynote", keynoteSize+2*WideLane*int(w.keynotes.Add(1)%2), keynoteAge, rng)
 	w.replay(ctx, r, w.openWide(ctx, r, rng), rng)
 }
 
@@ -128,10 +128,15 @@ func (w *Workload) replay(ctx context.Context, r *room, clients []*client, rng *
 		joined, _ := r.stay(wave[0].seat)
 		calls := slices.Concat(w.bothRoutes(ctx, r, r.question(1, rng.Int64N(r.spans()))), w.bothRoutes(ctx, r, r.question(wave[0].seat, (joined-r.start)/spanLength))[:1])
 		w.askEverywhere(calls...)
-		// One more is registered only now, though they were there all along.
+		w.follow(ctx, i, r, r.question(wave[0].seat, (joined-r.start)/spanLength))
+		// One more is registered only now, though they were there all along. Every other one was thrown out in the end.
 		seat := r.size + i
-		joined, _ = r.stay(seat)
-		newcomer := w.newClient(r, seat, r.session(seat, joined))
+		joined, seconds := r.stay(seat)
+		session := r.session(seat, joined)
+		if i%2 == 0 && !w.Upgrading.Load() {
+			session.LeftAt, session.LeftReason = joined+(seconds+1)*1000, "PARTICIPANT_REMOVED"
+		}
+		newcomer := w.newClient(r, seat, session)
 		if tokens := w.register(ctx, newcomer.turn, r, newcomer.session); tokens != nil {
 			newcomer.token = tokens[0]
 			wave = slices.Concat(wave, backlogs([]*client{newcomer}))

@@ -76,6 +76,7 @@ type Workload struct {
 	// ended is when clients were told to send their last reports.
 	ended int64
 	// widening is held while the cluster's lane size is WideLane.
+	keynotes atomic.Int64 // so far
 	widening sync.Mutex
 	// live ends when clients should send their last reports, and abort ends their calls.
 	live            context.Context
