@@ -202,9 +202,14 @@ func (l *Lane) setFrontier(seat uint32, frontier int64) {
 
 // Late counts the reports that end in the span, and the sessions present in it, that were saved behind the watermark.
 func (l *Lane) Late(ends clock.Span) (count int) {
-	count = l.lateReports.count(ends)
+	return l.lateReports.count(ends) + l.LateSessionsIn(ends)
+}
+
+// LateSessionsIn counts those sessions alone. One that is known to have ended before the span was not present in it. The lane must be whole.
+func (l *Lane) LateSessionsIn(ends clock.Span) (count int) {
 	for _, late := range l.lateSessions {
-		if ends.Overlaps(late.Missed) {
+		joinedEarlier := late.Missed.From < ends.From
+		if ends.Overlaps(late.Missed) && (!joinedEarlier || l.Ledger(late.Slot).Ending().MayLastTo(ends.From, l.roster.Stay(late.Slot))) {
 			count++
 		}
 	}

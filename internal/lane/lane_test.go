@@ -1,6 +1,7 @@
 package lane_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -191,6 +192,23 @@ func TestWatermarkAndLateness(t *testing.T) {
 	} {
 		if got := d.restart(t).Late(span); got != want {
 			t.Errorf("%d late in %+v, want %d", got, span, want)
+		}
+	}
+}
+
+func TestALateSessionIsLateOnlyForItsOwnStay(t *testing.T) {
+	l := lane.New(start+500_000, start+600_000)
+	l.Register(report.Session{ID: "left", Participant: "u-1", JoinedAt: start, LeftAt: start + 20_000}, start+600_000)
+	var ended [2]uint32
+	for i := range ended {
+		ended[i], _ = l.Register(report.Session{ID: fmt.Sprint("s-", i), Participant: "u-2", JoinedAt: start}, start+600_000)
+	}
+	last := anchored(0, start+1000)
+	last.Last = report.True
+	save(t, l, ended[0], last)
+	for from, want := range map[int64]int{start: 3, start + 10_000: 2, start + 300_000: 1} {
+		if got := l.LateSessionsIn(clock.Span{From: from, To: from + 60_000}); got != want {
+			t.Errorf("%d sessions are late from %d s on, want %d", got, (from-start)/1000, want)
 		}
 	}
 }

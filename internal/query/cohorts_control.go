@@ -43,21 +43,28 @@ func (d *Service) cohortsFor(h *hearing) Cohorts {
 	return d.cohorts
 }
 
+// scopesOf returns, in order, the searches that a relay's control may need.
+func (o *others) scopesOf(q relayvote.Question) (scopes []cohort.Scope) {
+	allowed, episode := relayvote.Question{Episode: o.reads}.Reads(o.reads), relayvote.SecondsOver(q.Episode)
+	first, covered := episode.First/cohortStep, episode.First
+	for step := first; q.Relay != "" && step < first+mostSteps && covered < episode.Next; step++ {
+		if scope := scopeOfStep(step); scope.Reads().Intersect(allowed) == scope.Reads() {
+			scopes, covered = append(scopes, scope), scope.Seconds.Next
+		}
+	}
+	return scopes
+}
+
 // heedCohorts corrects a relay's control by the cohorts' faults in the same seconds.
 func (o *others) heedCohorts(q relayvote.Question, control relayvote.Control) relayvote.Control {
 	if o.cohorts == nil || o.relays == nil || o.gap != nil || q.Relay == "" {
 		return control
 	}
-	allowed, episode := relayvote.Question{Episode: o.reads}.Reads(o.reads), relayvote.SecondsOver(q.Episode)
+	episode := relayvote.SecondsOver(q.Episode)
 	var now, then []cohort.Bearings
 	var late, erased int
-	first := episode.First / cohortStep
 	searched := relayvote.Seconds{First: episode.First}
-	for step := first; step < first+mostSteps && searched.Next < episode.Next; step++ {
-		scope := scopeOfStep(step)
-		if scope.Reads().Intersect(allowed) != scope.Reads() {
-			continue
-		}
+	for _, scope := range o.scopesOf(q) {
 		found, firstClosed, err := o.searchCohorts(scope, q.Relay)
 		if err != nil {
 			o.gap = err
@@ -96,25 +103,35 @@ func (o *others) heedCohorts(q relayvote.Question, control relayvote.Control) re
 
 // searchCohorts returns the faults in a scope as the reports now stand, and as they stood when a relay's control was first final.
 func (o *others) searchCohorts(scope cohort.Scope, relay string) (now, then *cohort.Finding, err error) {
-	q := CohortsQuestion{Scope: scope, Shared: o.final() || o.incident || !o.revised}
-	if o.final() {
-		q.Settled, err = o.settledVotes(scope.Reads(), relay)
-		if err != nil {
-			return nil, nil, err
-		}
+	q, err := o.searchIn(scope, relay)
+	if err != nil {
+		return nil, nil, err
 	}
-	now, err = o.cohorts.FindCohorts(o.ctx, q)
+	now, err = o.findCohorts(q)
 	if err != nil || !o.final() || now.Late+now.Erased == 0 {
 		return now, now, err
 	}
 	q.AsFirstClosed, q.About = true, relay
-	then, err = o.cohorts.FindCohorts(o.ctx, q)
+	then, err = o.findCohorts(q)
 	return now, then, err
+}
+
+// searchIn returns the question for the faults in a scope, as the reports now stand.
+func (o *others) searchIn(scope cohort.Scope, relay string) (q CohortsQuestion, err error) {
+	q = CohortsQuestion{Scope: scope, Shared: o.final() || o.incident || !o.revised}
+	if o.final() {
+		q.Settled, err = o.settledVotes(scope.Reads(), relay)
+	}
+	return q, err
+}
+
+func settledWant(seconds relayvote.Seconds, relay string) relayvote.Want {
+	return relayvote.Want{Relay: relayvote.AllRelays, About: relay, Seconds: seconds, Pooled: true}
 }
 
 // settledVotes returns a hash of the totals of all relays in some seconds. Each mark that a control reads is also a vote, so it stands for them too.
 func (o *others) settledVotes(seconds relayvote.Seconds, relay string) (uint64, error) {
-	want := relayvote.Want{Relay: relayvote.AllRelays, About: relay, Seconds: seconds, Pooled: true}
+	want := settledWant(seconds, relay)
 	if err := o.fetch([]relayvote.Question{{Relay: relay}}, func(relayvote.Question) relayvote.Want { return want }); err != nil {
 		return 0, err
 	}

@@ -35,9 +35,9 @@ func (d *Service) LacksGathered(v *verdict.Verdict) bool {
 		return false
 	}
 	now := d.now().UnixMilli()
-	unsent := clock.Span{From: v.Waiting.ReportedTo, To: now}
-	gathers := unsent.Length() > promptMs && unsent.Length() < gatheredMs
-	return gathers && unsent.Overlaps(clock.Span{From: v.Reading.From, To: v.Reading.To})
+	reported, slack := v.Waiting.ReportedTo, v.Waiting.ReportedErr
+	gathers := now-reported+slack > promptMs && now-reported-slack < gatheredMs
+	return gathers && clock.Span{From: reported - slack, To: now}.Overlaps(clock.Span{From: v.Reading.From, To: v.Reading.To})
 }
 
 // AwaitGathered has the reports that a verdict lacks fetched, and says whether they came in time.

@@ -74,6 +74,10 @@ type others struct {
 	ownVotes map[relayvote.Want][]relayvote.Tally
 	// caughtUp has the wants in which that room has been brought up to date.
 	caughtUp []relayvote.Want
+	// amongFew says that the totals have so few rooms that they were read anew.
+	amongFew bool
+	// searched has the searches for cohorts that have been made.
+	searched map[CohortsQuestion]*searchResult
 	// surveyed says that the rules have asked for a survey.
 	surveyed bool
 	// open has the relays whose watermarks have not passed, and gap says why some rooms were not read.
@@ -128,6 +132,9 @@ func (o *others) Compare(questions ...relayvote.Question) ([]relayvote.Control, 
 		return relayvote.Want{Relay: q.Relay, Seconds: q.Reads(o.reads)}
 	}
 	if err := o.fetchControls(questions, wantOf, totalsBeside); err != nil {
+		return nil, err
+	}
+	if err := o.searchAhead(questions); err != nil {
 		return nil, err
 	}
 	controls := make([]relayvote.Control, len(questions))

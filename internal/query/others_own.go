@@ -67,7 +67,7 @@ func (o *others) catchUp(wants []relayvote.Want) {
 		if want.Relay != relayvote.AllRelays {
 			onRelays = append(onRelays, want)
 		} else if o.gap == nil && relayvote.RoomsIn(tallies, want.Seconds) <= fewRooms {
-			totals = append(totals, want)
+			totals, o.amongFew = append(totals, want), true
 		}
 	}
 	for i, evidence := range o.latest(&VotesQuestion{Wants: onRelays, Room: o.room}) {

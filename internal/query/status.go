@@ -81,6 +81,11 @@ func (s *standing) status() verdict.Status {
 
 func (h *hearing) waiting(culprit string) *verdict.Waiting {
 	w := &verdict.Waiting{Until: h.reads().To, Sessions: h.first.Coverage.Awaited, Relays: h.others.open, ReportedTo: reportedTo(h.first.People), OthersAge: h.others.age}
+	for _, own := range h.first.Accounts.Of(h.participant) {
+		if len(own.Rows) > 0 {
+			w.ReportedErr = max(w.ReportedErr, int64(own.Rows[len(own.Rows)-1].At.Err))
+		}
+	}
 	for _, m := range h.first.Coverage.Named {
 		w.People = append(w.People, verdict.Awaited{Participant: m.Participant, Name: m.Name, Session: m.Session})
 	}
@@ -122,8 +127,11 @@ func (o *others) lacks() []string {
 
 func (h *hearing) revisedClause() string {
 	var parts []string
-	if h.first.Late > 0 {
-		parts = append(parts, plural(h.first.Late, "report")+" came late")
+	if reports := h.first.Late - h.first.LateSessions; reports > 0 {
+		parts = append(parts, plural(reports, "report")+" came late")
+	}
+	if h.first.LateSessions > 0 {
+		parts = append(parts, plural(h.first.LateSessions, "registration")+" came late")
 	}
 	if h.others.late > 0 {
 		parts = append(parts, plural(h.others.late, "report")+" from other rooms came late")

@@ -12,6 +12,8 @@ type Waiting struct {
 	Relays []string `json:"relays,omitempty"`
 	// ReportedTo is when the complainant's newest report ends, or 0 if none of their sessions is open.
 	ReportedTo int64 `json:"-"`
+	// ReportedErr is by how many ms that may be off, as it is by seconds for a client without time exchanges.
+	ReportedErr int64 `json:"-"`
 	// OthersAge is how many ms old the oldest of what the verdict has read of other rooms may be. It is 0 if it has read none.
 	OthersAge int64 `json:"-"`
 }

@@ -53,6 +53,12 @@ type Ending struct {
 // Ending is all that a census needs of most ledgers.
 func (l *Ledger) Ending() Ending { return Ending{l.Ends.To, l.Total > 0} }
 
+// MayLastTo reports whether neither a session's last report nor its left_at has it end before a time.
+func (e Ending) MayLastTo(t int64, s *report.Session) bool {
+	ended := e.Said || s.LeftAt != 0
+	return !ended || e.To > t || !e.Said && s.LeftAt >= t
+}
+
 // Next is one more than the highest saved seq.
 func (l *Ledger) Next() int64 { return l.Tip.Next }
 

@@ -45,9 +45,9 @@ type lane struct {
 	keptFrom int64
 	// panel returns the windows of the panel alone. It makes them from the reports at its first call.
 	panel func() *summary.Set
-	// The ends of the late reports, sorted, and the stays of the late sessions.
+	// The ends of the late reports, sorted, and the slots of the late sessions.
 	lateEnds  []int64
-	lateStays []clock.Span
+	lateSlots []uint32
 }
 
 func (rs *Rooms) build(sessions []*session) (built lanes) {
@@ -135,9 +135,9 @@ func (l *lane) enrol(s *session, stamps []clock.Stamp) {
 			registered.JoinedAt = s.reports[0].end - stamps[0].Dur - stamps[0].Seq*report.DefaultDur
 		}
 	}
-	l.roster.Add(registered)
+	slot, _ := l.roster.Add(registered)
 	if s.late {
-		l.lateStays = append(l.lateStays, clock.Span{From: registered.JoinedAt, To: cmp.Or(registered.LeftAt, clock.Always.To)})
+		l.lateSlots = append(l.lateSlots, slot)
 	}
 }
 
@@ -202,11 +202,15 @@ func (l *lane) Reports(slot uint32, ends clock.Span) (rows account.Rows, _ error
 func (l *lane) Late(ends clock.Span) (int, error) {
 	first, _ := slices.BinarySearch(l.lateEnds, ends.From)
 	end, _ := slices.BinarySearch(l.lateEnds, ends.To)
-	count := max(0, end-first)
-	for _, stay := range l.lateStays {
-		if stay.Overlaps(ends) {
+	return max(0, end-first) + l.LateSessionsIn(ends), nil
+}
+
+func (l *lane) LateSessionsIn(ends clock.Span) (count int) {
+	for _, slot := range l.lateSlots {
+		s := l.roster.Stay(slot)
+		if ends.Contains(s.JoinedAt) || s.JoinedAt < ends.From && l.Ledger(slot).Ending().MayLastTo(ends.From, s) {
 			count++
 		}
 	}
-	return count, nil
+	return count
 }

@@ -305,6 +305,20 @@ func TestATicketWaitsBrieflyForWhatItsPersonHasGathered(t *testing.T) {
 	}
 }
 
+func TestATicketAllowsForTheClockOfAClientWithoutTimeExchanges(t *testing.T) {
+	const now = opened + 100_000
+	service := query.New(nil, func() time.Time { return time.UnixMilli(now) })
+	for _, c := range []struct {
+		silentMs, errMs int64
+		waits           bool
+	}{{12_000, 10, false}, {12_000, 3000, true}, {16_000, 3000, false}, {500, 10, false}, {500, 3000, true}} {
+		v := &verdict.Verdict{Reading: &verdict.Reading{From: now - 10_000, To: now}, Waiting: &verdict.Waiting{ReportedTo: now - c.silentMs, ReportedErr: c.errMs}}
+		if v.Side = verdict.Inconclusive; service.LacksGathered(v) != c.waits {
+			t.Errorf("%+v", c)
+		}
+	}
+}
+
 // healthyReports is a post of a viewer's reports from one seq up to another.
 func healthyReports(first, end int) string {
 	var reports []string

@@ -117,7 +117,7 @@ func (c *checker) order(r *room) {
 			continue
 		}
 		// Late evidence of other rooms revises a verdict only while it changes the digest, and more of it may change that back.
-		undone := v.Status == "final" && lastRevised[q] != nil && c.othersMayHaveAdded(r, lastRevised[q], e)
+		undone := v.Status == "final" && lastRevised[q] != nil && (c.othersMayHaveAdded(r, lastRevised[q], e) || r.lateStayEndedEarlier(lastRevised[q], e))
 		c.hold(FinalStands, undone || slices.Index(stages, v.Status) >= stage[q], e, "%+v is %q, and had been %s", q, v.Status, stages[stage[q]])
 		c.hold(FinalStands, !v.Changed, e, "%+v would be final with the digest %s, and had been with %s", q, v.Digest, v.Earlier.Digest)
 		if given := firstFinal[q]; v.Status == "revised" && given != nil && given.Verdict.Digest != v.Digest && given.Start > c.upgraded {
@@ -128,6 +128,21 @@ func (c *checker) order(r *room) {
 			c.hold(FinalStands, v.Digest == final[q], e, "%+v is final with the digest %s, and had been with %s", q, v.Digest, final[q])
 		}
 	}
+}
+
+// lateStayEndedEarlier reports whether a session that was registered late may have seemed to last into the time of a revised answer,
+// and has since shown, by its last report, that it had ended before. Nothing late is then left for that time.
+func (r *room) lateStayEndedEarlier(revised, e *record.Event) bool {
+	for _, s := range r.sessions {
+		if !s.late || !s.mayShow(revised) || len(s.reports) == 0 {
+			continue
+		}
+		last := s.reports[len(s.reports)-1]
+		if last.end < e.Question.From-readsBefore+placeSlack && !last.mustShow(revised) && last.mayShow(e) {
+			return true
+		}
+	}
+	return false
 }
 
 // versioned is a question under one version of the rules.
