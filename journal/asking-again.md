@@ -1,5 +1,7 @@
 # What a poll costs, and what it can reuse
 
+Superseded by [quick answers that equal the exact ones](quick-equals-exact.md), which removed the kept verdicts.
+
 ## The problem
 
 In [the real storm](real-storm.md) half to two thirds of the calls are polls or retries, and each cost as much as the first.

@@ -311,13 +311,8 @@ func heedChanges[T any](o *others, q relayvote.Question, seconds relayvote.Secon
 // final reports whether the watermarks of the room and of every relay that was read have passed, as far as they were reached.
 func (o *others) final() bool { return o.closed && len(o.open) == 0 }
 
+// changed reports whether late or erased votes bear on a finding.
+func (o *others) changed() bool { return o.late+o.erased > 0 || o.inPieces }
+
 // status is that of all that was read of other rooms.
-func (o *others) status() verdict.Status {
-	switch {
-	case !o.final():
-		return verdict.Provisional
-	case o.late+o.erased > 0 || o.inPieces:
-		return verdict.Revised
-	}
-	return verdict.Final
-}
+func (o *others) status() verdict.Status { return statusOf(!o.final(), o.changed()) }

@@ -18,26 +18,37 @@ import (
 // namedInSentence is how many of the awaited a sentence names.
 const namedInSentence = 2
 
+// statusOf is that of an answer, given whether reports that it reads can still come in time, and whether any came late or are gone.
+func statusOf(open, changed bool) verdict.Status {
+	switch {
+	case open:
+		return verdict.Provisional
+	case changed:
+		return verdict.Revised
+	}
+	return verdict.Final
+}
+
 // setStatus fills in all that depends on when one asks.
 func (h *hearing) setStatus(v *verdict.Verdict) {
 	c := &h.first.Coverage
 	v.Coverage = verdict.Coverage{Reports: c.Reports, Expected: c.Reports + c.Owed, MissingSessions: c.Missing}
 	v.Late = h.first.Late
 	defer func() { v.SetStatus(v.Status) }()
+	// A final may have been given before the room's late reports, and nothing may be provisional after that.
+	awaitsReports := !h.others.final() && !h.others.revised
 	var clause string
-	switch {
-	case !h.others.final() && !h.others.revised:
-		v.Status, v.Waiting = verdict.Provisional, h.waiting(v.Culprit)
-		clause = "provisional: " + h.waitingClause(v.Waiting)
-	case h.panel == panelPutOff:
-		v.Status, v.Waiting = verdict.Provisional, h.waiting(v.Culprit)
-		clause = "provisional: in a room this large, no verdict is final until the cluster's upgrade is complete"
-	case v.Late+h.others.late+h.others.erased > 0 || h.others.inPieces:
-		clause = "revised: " + h.revisedClause()
-		v.Status, v.Late = verdict.Revised, v.Late+h.others.late
-	default:
-		v.Status = verdict.Final
+	switch v.Status = statusOf(awaitsReports || h.panel == panelPutOff, v.Late > 0 || h.others.changed()); {
+	case v.Status == verdict.Final:
 		return
+	case v.Status == verdict.Revised:
+		v.Late, clause = v.Late+h.others.late, "revised: "+h.revisedClause()
+	case awaitsReports:
+		v.Waiting = h.waiting(v.Culprit)
+		clause = "provisional: " + h.waitingClause(v.Waiting)
+	default:
+		v.Waiting = h.waiting(v.Culprit)
+		clause = "provisional: in a room this large, no verdict is final until the cluster's upgrade is complete"
 	}
 	v.Sentence = fmt.Sprintf("%s (%s).", strings.TrimSuffix(v.Sentence, "."), clause)
 }
@@ -69,15 +80,7 @@ func (s *standing) ask(q *scan.Question) (*scan.Answer, error) {
 	return answer, nil
 }
 
-func (s *standing) status() verdict.Status {
-	switch {
-	case !s.closed:
-		return verdict.Provisional
-	case s.changed:
-		return verdict.Revised
-	}
-	return verdict.Final
-}
+func (s *standing) status() verdict.Status { return statusOf(!s.closed, s.changed) }
 
 func (h *hearing) waiting(culprit string) *verdict.Waiting {
 	w := &verdict.Waiting{Until: h.reads().To, Sessions: h.first.Coverage.Awaited, Relays: h.others.open, ReportedTo: reportedTo(h.first.People), OthersAge: h.others.age}

@@ -174,7 +174,7 @@ var mutants = map[string]mutant{
 		untilFleetsClose, check.FinalStands,
 	},
 	"erased-witness-not-revised": {
-		patch("query/status.go", "+h.others.erased > 0 || h.others.inPieces:", " > 0:"),
+		patch("query/status.go", "h.others.changed())", "h.others.late > 0)"),
 		untilFleetsClose, check.FinalStands,
 	},
 	"evidence-not-exported": {

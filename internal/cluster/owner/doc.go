@@ -25,7 +25,8 @@
 //
 // # Provisional verdicts
 //
-// Any other verdict may read other rooms 5 s behind, and is given pages that are up to openLife old.
+// Any other verdict may read other rooms 5 s behind, and is given pages that are up to openLife old. The answer says how old, so that
+// a held ticket is heard again in time. Its own room must not be behind, so the ticket reads that from its own lanes.
 //
 // But no verdict may be provisional after it was final, perhaps at another copy. The watermark in an old page therefore
 // never shows that a relay is still open. The shard whose watermark was the lowest is asked again, and one shard that
