@@ -38,17 +38,14 @@ func (h *hearing) setStatus(v *verdict.Verdict) {
 	// A final may have been given before the room's late reports, and nothing may be provisional after that.
 	awaitsReports := !h.others.final() && !h.others.revised
 	var clause string
-	switch v.Status = statusOf(awaitsReports || h.panel == panelPutOff, v.Late > 0 || h.others.changed()); {
-	case v.Status == verdict.Final:
+	switch v.Status = statusOf(awaitsReports, v.Late > 0 || h.others.changed()); v.Status {
+	case verdict.Final:
 		return
-	case v.Status == verdict.Revised:
+	case verdict.Revised:
 		v.Late, clause = v.Late+h.others.late, "revised: "+h.revisedClause()
-	case awaitsReports:
+	case verdict.Provisional:
 		v.Waiting = h.waiting(v.Culprit)
 		clause = "provisional: " + h.waitingClause(v.Waiting)
-	default:
-		v.Waiting = h.waiting(v.Culprit)
-		clause = "provisional: in a room this large, no verdict is final until the cluster's upgrade is complete"
 	}
 	v.Sentence = fmt.Sprintf("%s (%s).", strings.TrimSuffix(v.Sentence, "."), clause)
 }
