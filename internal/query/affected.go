@@ -151,8 +151,8 @@ func (l *listing) in(ctx context.Context, room string) (none AffectedRoom, _ err
 		o.relays = l.votes
 		return o
 	}
-	settled := v.watchStatus(span.Widen(searchMargin, searchMargin))
-	s, err := v.look(withSearch | withEverybodysFault)
+	settled := v.watchStatus(span)
+	s, err := v.look(withSearch | withEverybodysFault | withStatus)
 	if err != nil {
 		return none, err
 	}

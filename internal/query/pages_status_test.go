@@ -51,3 +51,35 @@ func TestAListOfTheAffectedThatGainsALateRoomIsRevised(t *testing.T) {
 		}
 	}
 }
+
+// The other rooms are read from further back than the span, so they expire first.
+func TestASummaryAndAListAreRefusedOnceTheOtherRoomsHaveExpired(t *testing.T) {
+	m := meeting{people: 4, senders: 1, seconds: 70, downlink: map[int]runs{1: {{35, 45}}, 3: {{35, 45}}}}
+	rooms := m.rooms()
+	d := query.New(tamperedVotes{tampered{rooms, func(*scan.Question, *scan.Answer) error { return nil }}, rooms, func(votes *query.Votes) { votes.Expired = at(-20) }}, rooms.End)
+	if _, err := d.Summary(t.Context(), "1", m.span()); !apierr.Is(err, apierr.Expired) {
+		t.Errorf("the summary gives %v", err)
+	}
+	fault := incident.Incident{Blame: verdict.Blame{Side: verdict.Relay, Culprit: "r1"}, Start: at(35), End: at(45), Status: verdict.Final}
+	if _, err := d.Affected(t.Context(), &fault); !apierr.Is(err, apierr.Expired) {
+		t.Errorf("the list gives %v", err)
+	}
+	if list := orPanic(d.Episodes(t.Context(), "1", m.span())); !list.OtherRoomsMissing {
+		t.Errorf("the episodes are %+v", list)
+	}
+}
+
+// A tab in the background reports once a minute, and its report is late only once the watermark has passed its end.
+func TestASummaryIsNotFinalWhileALongReportOnItCanStillBeInTime(t *testing.T) {
+	m := meeting{people: 4, senders: 1, seconds: 30}
+	rooms := m.rooms()
+	for passed, want := range map[int64]verdict.Status{55: verdict.Provisional, 80: verdict.Final} {
+		behind := tampered{rooms, func(_ *scan.Question, a *scan.Answer) error {
+			a.Watermark = at(m.seconds + passed)
+			return nil
+		}}
+		if got := orPanic(query.New(behind, rooms.End).Summary(t.Context(), "1", m.span())); got.Status != want {
+			t.Errorf("with the watermark %d s beyond it, the summary is %s", passed, got.Status)
+		}
+	}
+}

@@ -59,7 +59,7 @@ func (s *sight) faults() (_ rules.Faults, alone bool, _ error) {
 			}
 			heard[i], err = hear(inquiry)
 			// Other rooms are read from further back than the timeline shows, so they expire before it does.
-			if expired[i] = apierr.Is(err, apierr.Expired); expired[i] {
+			if expired[i] = apierr.Is(err, apierr.Expired) && s.needs&withStatus == 0; expired[i] {
 				inquiry.OthersAround = nil
 				heard[i], err = hear(inquiry)
 			}

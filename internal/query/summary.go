@@ -17,8 +17,8 @@ func (d *Service) Summary(ctx context.Context, room string, span clock.Span) (*t
 	if err != nil {
 		return nil, err
 	}
-	settled := v.watchStatus(v.grid.Widen(searchMargin, searchMargin))
-	s, err := v.look(withCensus | withSearch | withEverybodysFault)
+	settled := v.watchStatus(v.grid.Span)
+	s, err := v.look(withCensus | withSearch | withEverybodysFault | withStatus)
 	if err != nil {
 		return nil, err
 	}

@@ -210,6 +210,8 @@ const (
 	withPanelsCounts
 	// withoutHeadcount leaves even a small room to the windows, as an incident does.
 	withoutHeadcount
+	// withStatus is for a page that can be final. Like a verdict, it is refused once the other rooms that it needs have expired.
+	withStatus
 )
 
 func (s *sight) thorough() bool { return s.needs&withEverybodysFault != 0 }

@@ -118,15 +118,16 @@ func (v *visit) headcount(people []string, sessions map[string][]string, ends cl
 	return count, room, nil
 }
 
-// sendersIn returns, in order, those whose tracks some accounts list. If they are too many, it keeps those who are listed most.
+// sendersIn returns, in order, those whose tracks some accounts list, as received or as sent without a connection. If they are too many, it keeps those who are listed most.
 func sendersIn(accounts scan.Accounts) []string {
-	reports := map[*report.Layout]int64{}
+	reports, listed := map[*report.Layout]int64{}, map[string]int64{}
 	for i := range accounts {
 		for _, r := range accounts[i].Rows {
-			reports[r.Layout]++
+			if reports[r.Layout]++; len(r.Layout.Shape.Sent) > 0 && r.Layout.Shape.Connection > report.Connected {
+				listed[accounts[i].Session.Participant]++
+			}
 		}
 	}
-	listed := map[string]int64{}
 	for layout, n := range reports {
 		for i := range layout.Shape.Received {
 			listed[layout.Shape.Received[i].From] += n

@@ -31,7 +31,8 @@ const (
 func (v *visit) watchStatus(span clock.Span) func() (verdict.Status, error) {
 	var mu sync.Mutex
 	var consulted []*others
-	own, othersOf := &standing{rounds: v.ask, span: span, further: timeline.TollReadsAfter - readsAfter}, v.others
+	// A long report that ends well after the span can tell of it, and is not late until the watermark has passed its end.
+	own, othersOf := &standing{rounds: v.ask, span: span.Widen(searchMargin, timeline.TollReadsAfter-readsAfter)}, v.others
 	v.ask = own.ask
 	v.others = func(span clock.Span) *others {
 		o := othersOf(span)

@@ -95,3 +95,33 @@ func TestAViewerLosesAHostWhoIsThrownOutButNotOneWhoLeaves(t *testing.T) {
 		}
 	}
 }
+
+// The host cannot connect for 40 s, or at all, while three viewers wait for them on the same relay.
+func TestThoseWhoWaitForAHostWhoCannotConnectLoseThatTime(t *testing.T) {
+	t.Parallel()
+	mic := report.Sent{Track: "mic", Kind: report.Audio, Packets: report.N(50), Lost: report.N(0)}
+	for _, until := range []int64{40, 70} {
+		rooms := offline.New(offline.Options{})
+		addStay(rooms, "1", 0, 0, 70, func(r *report.Report, second int64) {
+			if r.Sent = []report.Sent{mic}; second < until {
+				neverConnects(r, second)
+				r.Sent[0].Packets = report.N(0)
+			}
+		})
+		for who := 1; who <= 3; who++ {
+			addStay(rooms, "1", who, 0, 70, func(r *report.Report, second int64) {
+				if second >= until {
+					r.Received = []report.Received{receivedOf(0, mic, false)}
+				}
+			})
+		}
+		span := clock.Span{From: at(0), To: at(70)}
+		v, summary := orPanic(rooms.Service().Verdict(t.Context(), "1", person(1), span, query.Options{})), orPanic(rooms.Service().Summary(t.Context(), "1", span))
+		if v.Culprit != person(0) || len(summary.Episodes) == 0 || summary.LostMs > summary.WatchedMs {
+			t.Fatalf("a viewer is told %q, and the summary is %+v", v.Sentence, summary)
+		}
+		if e := summary.Episodes[0]; e.Culprit != v.Culprit || e.AffectedSessions < 3 || e.LostMs < 3*(v.End-v.Start-2000) {
+			t.Errorf("a viewer is told %q, and the summary has %+v", v.Sentence, summary.Episodes)
+		}
+	}
+}

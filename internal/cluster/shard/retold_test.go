@@ -60,3 +60,20 @@ func TestARoomTakesNoJudgementFromBeforeItsIDWasErased(t *testing.T) {
 		t.Errorf("after a later judgement, %d incidents are listed", len(listed))
 	}
 }
+
+// A log of release 5.0.0 must be applied as it was then.
+func TestAFinalIncidentThatIsJudgedOtherwiseIsRevisedFromRelease6On(t *testing.T) {
+	for version, want := range map[int]verdict.Status{placement.VersionOfRelease5: verdict.Final, placement.VersionOfRelease6: verdict.Revised} {
+		v := newVoting(vfs.NewMem(), command.Settings{ClusterVersion: version})
+		defer v.shard.Close()
+		v.join("a", "s")
+		for _, lasted := range []int64{9000, 11_000} {
+			judged := sendersFault(start, start+lasted)
+			judged.Closed, judged.Incidents[0].Status = true, verdict.Final
+			v.judge(judged)
+		}
+		if listed := v.pages(incident.Filter{Span: clock.Always}); len(listed) != 1 || listed[0].Status != want {
+			t.Errorf("at version %d, the incidents are %+v", version, listed)
+		}
+	}
+}

@@ -45,7 +45,7 @@ func (r *LossReader) Read(a account.Account, span clock.Span) ([]Loss, error) {
 		}
 		losses = withOthers(losses, hints)
 	}
-	losses = withUnconnected(losses, &own[0])
+	losses = r.withUnserved(losses, &own[0])
 	for i := range a.Reports {
 		interval := a.Reports[i].Interval()
 		for j := 0; interval.Length() > window.Reach && j < len(losses); j++ {

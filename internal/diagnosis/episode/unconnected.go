@@ -1,7 +1,12 @@
 package episode
 
 import (
+	"maps"
+	"slices"
+
 	"example.com/freezeframe/internal/lane/account"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/window"
 )
 
 // WithoutConnection returns the times in which a session tried for a connection and had none, and so listed no stream.
@@ -22,10 +27,32 @@ func WithoutConnection(a *account.Account) (losses []Loss) {
 // OfNoStream reports whether a loss comes from WithoutConnection.
 func (l *Loss) OfNoStream() bool { return l.From == "" }
 
-// withUnconnected adds to a session's losses the time without a connection that they leave out.
-func withUnconnected(losses []Loss, a *account.Account) []Loss {
-	unconnected := WithoutConnection(a)
-	if len(unconnected) == 0 {
+// awaiting returns the times in which a session was connected and had yet to get a stream, while a sender had a track on and no connection.
+func (r *LossReader) awaiting(a *account.Account) (losses []Loss) {
+	if len(a.Reports) == 0 || len(a.Reports[0].Received) > 0 {
+		return nil
+	}
+	for _, u := range unservedIn(a) {
+		if u.Disconnected || u.Span.Length() <= connectMs {
+			continue
+		}
+		for _, who := range slices.Sorted(maps.Keys(r.senders)) {
+			var stranded []clock.Span
+			for _, stream := range r.senders[who].streams(u.Span) {
+				stranded = append(stranded, r.senders[who].timesOf(stream).stranded()...)
+			}
+			for _, span := range unite(stranded).bridge(VagueErrMs).within(spans{u.Span}) {
+				losses = append(losses, Loss{Stream: window.Stream{From: who}, Span: span, Unlisted: Removed})
+			}
+		}
+	}
+	return losses
+}
+
+// withUnserved adds to a session's losses the time without any stream that they leave out.
+func (r *LossReader) withUnserved(losses []Loss, a *account.Account) []Loss {
+	unserved := append(WithoutConnection(a), r.awaiting(a)...)
+	if len(unserved) == 0 {
 		return losses
 	}
 	var known spans
@@ -33,7 +60,7 @@ func withUnconnected(losses []Loss, a *account.Account) []Loss {
 		known = append(known, l.Span)
 	}
 	known = unite(known)
-	for _, l := range unconnected {
+	for _, l := range unserved {
 		for _, l.Span = range (spans{l.Span}).minus(known) {
 			if l.LostMs = l.Span.Length(); l.LostMs > connectMs {
 				losses = append(losses, l)

@@ -49,7 +49,7 @@ func (j *jury) examine(who juror) (said []Testimony, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(ticket.findings) == 0 && v.End > v.Start && hadNoConnection(lead) {
+	if len(ticket.findings) == 0 && v.End > v.Start && !lead.Counted {
 		return []Testimony{j.testifyUnconnected(ticket, v, who)}, nil
 	}
 	// A ticket judges only its worst episodes, so one on all the time after an open lead could pass over the lead's own.

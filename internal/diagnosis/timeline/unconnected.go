@@ -48,18 +48,15 @@ func (t *Toll) addAttempts(more Attempts) {
 	}
 }
 
-// noteAttempts notes those of a nomination's losses in which its session had no connection. They count as time watched, so that nobody loses more than that.
+// noteAttempts notes those of a nomination's losses in which its session had no connection, or had yet to get a stream. They count as time watched, so that nobody loses more than that.
 func (t *tollTaker) noteAttempts(a *attendee, n *nomination, losses []episode.Loss) {
 	for _, l := range losses {
-		if !l.OfNoStream() {
-			continue
-		}
 		for i := range a.visits {
-			if v := &a.visits[i]; v.streams == 0 && !v.tried && v.Intersect(l.Span).Length() > second {
+			if v := &a.visits[i]; v.streams == 0 && !v.tried && (l.OfNoStream() || i == 0) && v.Intersect(l.Span).Length() > second {
 				v.tried, a.watchedMs = true, a.watchedMs+t.spread(t.watchedMs, v.Widen(-summary.SeamMs, 0))
 			}
 		}
-		if !t.Unlisted {
+		if !t.Unlisted || !l.OfNoStream() {
 			continue
 		}
 		one := Attempts{Relay: a.RelayAt(l.Span.From), Span: l.Span, Sessions: 1}
