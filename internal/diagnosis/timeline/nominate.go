@@ -24,6 +24,8 @@ const (
 	longestGapMs = 120 * second
 	// A session that has yet to take in anything is nominated once that has lasted for connectingMs. It may have no connection.
 	connectingMs = 4 * second
+	// One who gets their first stream within admittedMs of the first in their lane was waiting in a lobby.
+	admittedMs = 10 * second
 	// switchShowsMs before a track goes off, its viewers' windows may already show that.
 	switchShowsMs = 1500
 	// mostEntries bounds a lane's nominations and visits for one question, at about 200 MB.
@@ -84,6 +86,8 @@ type nominator struct {
 	// skipped has, by slot, the sessions that cannot be nominated. It may be nil.
 	skipped []bool
 	entries int
+	// firstServed is when anybody first took in a stream, as far as the sets have been read.
+	firstServed int64
 	// watchedMs is by step.
 	watchedMs []int64
 }
@@ -91,7 +95,7 @@ type nominator struct {
 func newNominator(q *TollQuestion, sessions int) *nominator {
 	n := &nominator{
 		TollQuestion: q, contest: fault.NewContest(q.Faults), airtimes: map[window.Stream]episode.Airtime{},
-		attendees: make([]attendee, sessions), watchedMs: make([]int64, q.Grid.Steps()),
+		attendees: make([]attendee, sessions), watchedMs: make([]int64, q.Grid.Steps()), firstServed: clock.Always.To,
 	}
 	for _, s := range q.Streams {
 		var off episode.Airtime
@@ -108,7 +112,7 @@ func (n *nominator) concerns(slot uint32) bool {
 	return onPage && int(slot) < len(n.attendees) && (n.skipped == nil || !n.skipped[slot])
 }
 
-// skipListed leaves out those who cannot have had a gap, as they took in nothing only while they connected.
+// skipListed leaves out those who cannot have had a gap, as they took in nothing only while they connected or waited in a lobby.
 // That is nearly everybody, and takes a small part of what their visits would.
 func (n *nominator) skipListed(sets []*summary.Set) {
 	type bounds struct {
@@ -122,7 +126,7 @@ func (n *nominator) skipListed(sets []*summary.Set) {
 				return true
 			}
 			if b := &bySlot[run.Slot]; len(set.Shapes[run.ID].Streams) > 0 {
-				b.firstFull = min(b.firstFull, run.From)
+				b.firstFull, n.firstServed = min(b.firstFull, run.From), min(n.firstServed, run.From)
 			} else {
 				b.lastEmpty, b.empty = max(b.lastEmpty, run.From), b.empty.Cover(run.Span())
 			}
@@ -131,8 +135,17 @@ func (n *nominator) skipListed(sets []*summary.Set) {
 	}
 	n.skipped = make([]bool, len(bySlot))
 	for slot, b := range bySlot {
-		n.skipped[slot] = b.lastEmpty < b.firstFull && b.empty.Length() <= connectingMs
+		n.skipped[slot] = b.lastEmpty < b.firstFull && !n.mayHaveFailedToConnect(b.empty, b.firstFull != clock.Always.To)
 	}
+}
+
+// mayHaveFailedToConnect reports whether the time before a session's first stream is worth reading. A keynote's lobby is not, unless its sender was cut off.
+func (n *nominator) mayHaveFailedToConnect(unserved clock.Span, servedLater bool) bool {
+	if unserved.Length() <= connectingMs {
+		return false
+	}
+	inLobby := servedLater && unserved.To-admittedMs <= n.firstServed
+	return !inLobby || slices.ContainsFunc(n.Streams, func(s Aired) bool { return slices.ContainsFunc(s.Airtime.Stranded, unserved.Overlaps) })
 }
 
 func (n *nominator) each(list *summary.Intervals, do func(*attendee, *summary.Interval)) {
@@ -165,7 +178,7 @@ func (n *nominator) read(set *summary.Set) {
 		span := run.Span().Widen(-summary.SeamMs, 0)
 		a.present, a.longReports = a.present || span.Overlaps(n.Span), a.longReports || run.Traits&summary.Alone != 0
 		if takenIn[run.ID] != 0 {
-			a.watchedMs += n.spread(n.watchedMs, span)
+			a.watchedMs, n.firstServed = a.watchedMs+n.spread(n.watchedMs, span), min(n.firstServed, run.From)
 		}
 		n.addVisit(a, visit{Span: run.Span(), relay: set.Relays[set.Shapes[run.ID].Relay], streams: takenIn[run.ID]})
 		for _, trouble := range unmarked[run.ID] {
@@ -238,7 +251,7 @@ func (n *nominator) finish(a *attendee) {
 			n.nominate(a, nomination{Span: gap, marked: gap})
 		}
 	}
-	if unserved.Length() > connectingMs {
+	if n.mayHaveFailedToConnect(unserved, tookIn != clock.Always.From) {
 		n.nominate(a, nomination{Span: unserved, marked: unserved, unserved: true})
 	}
 	switch {
