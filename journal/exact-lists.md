@@ -57,3 +57,5 @@ To make the two equal would take a list for each judgement, and the incident wou
 On six new seeds of every kind (`-run OnEveryKind -agree-seed 2027011000 -agree-seeds 6`), 12 scenes had a page that differed from a verdict before this work. [Six had three causes](bugs/faults-beside-each-other.md), which are mended.
 In one, the test did not allow for the limit of 200 on viewers' own episodes. The other five are `two-relays-hit-some`, `shared-mixed`, `wifi-scan`, `short-shared` and `relay-chronic`.
 In the two that I traced, a ticket on the whole stay and one on the fault's own seconds differ, so no list agrees with both.
+
+On six seeds that I had not looked at (`-agree-seed 2027012000`), five scenes differ, which I have not traced: `office-fills-room`, `wifi-scan`, `relay-chronic-in-one-room`, `provider-chronic-fills-relay` and `cameras-flap`.

@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -109,17 +110,20 @@ func (c crowd) received(who int, sent report.Sent, second int64) report.Received
 // crowdCheck has the verdict of one person of each temperament on each relay. The others' reports are the same.
 type crowdCheck struct {
 	pages
+	scene    crowd
 	span     clock.Span
 	verdicts map[int]*verdict.Verdict
 }
 
 func (c crowdCheck) verdictOf(who int) *verdict.Verdict { return c.verdicts[1+(who-1)%temperaments] }
 
-// wereHit counts the people whose verdicts have an episode, and those of them in which a span lies.
-func (c crowdCheck) wereHit(throughout clock.Span) (ever, then int) {
+// wereHit counts the people whose verdicts have an episode, and those of them who lost much in one second of it.
+func (c crowdCheck) wereHit(second int64) (ever, then int) {
+	const muchPercent = 20
 	for who := 1; who < crowdPeople; who++ {
-		if v := c.verdictOf(who); !judged(v).Empty() {
-			if ever++; judged(v).Cover(throughout) == judged(v) {
+		if episode := judged(c.verdictOf(who)); !episode.Empty() {
+			lostAll := c.scene.trouble == hostCrash || c.scene.trouble == unreachableRelay
+			if ever++; episode.Contains(at(second)) && (lostAll || c.scene.lostPercent(who, second) >= muchPercent) {
 				then++
 			}
 		}
@@ -146,7 +150,8 @@ func checkCrowd(t *testing.T, scene crowd) {
 	noBudget := func(rooms *offline.Rooms) *query.Service {
 		return query.New(editedTolls{rooms, func(q *timeline.TollQuestion) { q.Budget = 0 }}, rooms.End)
 	}
-	c := crowdCheck{pages{t, noBudget(rooms), orPanic(rooms.Incidents(t.Context(), &incident.Filter{Span: clock.Always, Limit: math.MaxInt}))}, during(at(0), at(crowdSeconds)), map[int]*verdict.Verdict{}}
+	incidents := orPanic(rooms.Incidents(t.Context(), &incident.Filter{Span: clock.Always, Limit: math.MaxInt}))
+	c := crowdCheck{pages{t, noBudget(rooms), incidents}, scene, during(at(0), at(crowdSeconds)), map[int]*verdict.Verdict{}}
 	for who := 1; who <= temperaments; who++ {
 		c.verdicts[who] = orPanic(c.Verdict(t.Context(), "1", person(who), c.span, query.Options{}))
 	}
@@ -161,7 +166,7 @@ func checkCrowd(t *testing.T, scene crowd) {
 		}
 	}
 	c.checkSummary()
-	c.checkRows(during(at(scene.during[0]+2), at(scene.during[0]+3)))
+	c.checkRows(scene.during[0] + 2)
 }
 
 func (c crowdCheck) checkFile(i *incident.Incident) map[[2]string]int64 {
@@ -183,30 +188,33 @@ func (c crowdCheck) checkFile(i *incident.Incident) map[[2]string]int64 {
 // checkSummary wants an estimate to be within a fifth of the verdicts, and to list each culprit that they blame.
 func (c crowdCheck) checkSummary() {
 	summary := orPanic(c.Summary(c.Context(), "1", c.span))
-	hit, _ := c.wereHit(c.span)
+	hit, _ := c.wereHit(0)
 	if miss := max(summary.AffectedPeople-hit, hit-summary.AffectedPeople); miss > hit/5 || miss > 0 && !summary.Estimated || summary.LostMs > summary.WatchedMs {
 		c.Errorf("%d verdicts have an episode, and the summary has %d people, with %+v", hit, summary.AffectedPeople, summary.Totals)
 	}
 	for _, v := range c.verdicts {
-		listed := func(e timeline.CostedEpisode) bool { return e.Culprit == v.Culprit && e.LostMs > 0 }
+		// Where half of a relay's viewers are hit, some of their verdicts only suspect it.
+		listed := func(e timeline.CostedEpisode) bool {
+			return e.LostMs > 0 && (e.Culprit == v.Culprit || e.Side == verdict.Inconclusive && strings.Contains(e.Sentence, "relay "+v.Culprit))
+		}
 		if (v.Side == verdict.Sender || v.Side == verdict.Relay) && !slices.ContainsFunc(summary.Episodes, listed) {
 			c.Fatalf("somebody is told %q, and the summary has %+v", v.Sentence, summary.Episodes)
 		}
 	}
 }
 
-// checkRows wants a second of the fault to have, at any zoom, at least half of those whose episodes it lies in. Some lose nothing just then.
-func (c crowdCheck) checkRows(second clock.Span) {
+// checkRows wants a second of the fault to have, at any zoom, four in five of those who lost much in it, and few who had no episode.
+func (c crowdCheck) checkRows(second int64) {
 	ever, then := c.wereHit(second)
-	counts := map[string]int{"the moment": orPanic(c.Moment(c.Context(), "1", second.From)).HitCount}
+	counts := map[string]int{"the moment": orPanic(c.Moment(c.Context(), "1", at(second))).HitCount}
 	for _, step := range []int64{1000, 10_000} {
 		chart := orPanic(c.Timeline(c.Context(), "1", query.View{Span: c.span, Step: step}))
-		if counts[fmt.Sprint("a step of ", step)] = chart.Everyone.Hit[chart.Index(second.From)]; !chart.Estimated {
+		if counts[fmt.Sprint("a step of ", step)] = chart.Everyone.Hit[chart.Index(at(second))]; !chart.Estimated {
 			c.Error("the timeline is not marked as an estimate")
 		}
 	}
 	for page, hit := range counts {
-		if 2*hit < then || hit > ever+ever/5 {
+		if hit < then-then/5 || hit > ever+ever/5 {
 			c.Errorf("%s has %d hit, and the verdicts %d then and %d ever", page, hit, then, ever)
 		}
 	}

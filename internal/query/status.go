@@ -43,8 +43,6 @@ func (h *hearing) setStatus(v *verdict.Verdict) {
 type standing struct {
 	rounds rounds
 	span   clock.Span
-	// further is how many ms later than a verdict's the reports can end that the view reads. They all begin before the watermark that closes it.
-	further int64
 	// closed is as of the first round. changed says that, as of any, reports had come late or those just before the span had expired.
 	asked, closed, changed bool
 	// mu guards those, as rounds may run together.
@@ -52,7 +50,7 @@ type standing struct {
 }
 
 func (s *standing) ask(q *scan.Question) (*scan.Answer, error) {
-	q.Late = new(s.span.Widen(readsBefore, readsAfter+s.further))
+	q.Late = new(s.span.Widen(readsBefore, readsAfter))
 	answer, err := s.rounds(q)
 	if err != nil {
 		return nil, err

@@ -111,7 +111,7 @@ func TestAnIncidentThatWasStoredBeforeIsNotCountedAgain(t *testing.T) {
 				d.step(t.Context(), []*shard.Pulse{pulse}, nil, make([]command.Review, 1))
 				m.running.Wait()
 			}
-			if got := int(m.series.relays["fra"].incidents); got != want {
+			if got := m.series.relays["fra"].incidents; got != want {
 				t.Errorf("with %d stored, %d are counted", stored, got)
 			}
 		})
