@@ -191,6 +191,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [A revised verdict turned provisional](revised-turns-provisional.md).
 - [A final summary turned provisional again](final-summary-turns-provisional.md).
 - [A verdict that an erasure had revised turned provisional](revised-by-erasure-turns-provisional.md).
+- [A final summary or list changed](final-pages-changed.md).
 
 ## Misread tickets and sheets
 
