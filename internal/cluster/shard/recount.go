@@ -6,20 +6,14 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"time"
 
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/cluster/shard/incidentstore"
 	"example.com/freezeframe/internal/cluster/shard/table"
-	"example.com/freezeframe/internal/diagnosis/incident"
-	"example.com/freezeframe/internal/diagnosis/relaysign"
-	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/votes"
 	"example.com/freezeframe/internal/lib/apierr"
-	"example.com/freezeframe/internal/lib/sleep"
-	"example.com/freezeframe/report"
 )
 
 // Release 1.0.0 counted no votes. So a shard's leader reads each lane that was made before they were, and puts in the log what
@@ -27,7 +21,7 @@ import (
 // Each release with other rules may find other incidents. So a second pass, over every lane from before the cluster version
 // that brought those rules, has them judged again. It starts afresh whenever they change.
 //
-// That pass also corrects the votes, as the new rules count sessions and not reports. Those are late votes, so a verdict that they
+// In a lane from before release 5.0.0, that pass also corrects the votes, which now count sessions and not reports. Those are late votes, so a verdict that they
 // change is revised. Only the verdicts on people who never reached their relay wait for them: see recount_wanted.go.
 
 const (
@@ -48,7 +42,11 @@ func (s *Shard) noteNewRules(version int) {
 	if s.counters.Version < sessionsVoteFrom && version >= sessionsVoteFrom {
 		s.counters.Settings.OldVotesUntil = s.counters.Timekeeper.LogTime.Now
 	}
-	if state := s.votes.Recount(); state.Pass != votes.CountingVotes {
+	state := s.votes.Recount()
+	if s.counters.Version >= sessionsVoteFrom && state.Pass == votes.Recounted && len(s.votes.Deferred()) == 0 {
+		s.counters.Settings.OldVotesCorrected = true
+	}
+	if state.Pass != votes.CountingVotes {
 		s.advanceRecount(&command.Recount{Next: votes.Recount{Step: state.Step + 1, Pass: votes.NotingTroubles}})
 	}
 }
@@ -177,128 +175,6 @@ func number(commands []command.Recount, lane uint64, state votes.Recount) {
 	}
 }
 
-// recountLane returns one command at least, also for a lane that is gone.
-func (s *Shard) recountLane(ctx context.Context, id uint64, name command.LaneName, pass votes.Pass) ([]command.Recount, error) {
-	commands, err := s.readForRecount(ctx, id, name, pass)
-	if errors.Is(err, ErrNoLane) {
-		return make([]command.Recount, 1), nil
-	}
-	return commands, err
-}
-
-func (s *Shard) readForRecount(ctx context.Context, id uint64, name command.LaneName, pass votes.Pass) ([]command.Recount, error) {
-	commands, book, err := s.correctVotes(ctx, id, name, relayvote.Seconds{Next: clock.Always.To / 1000}, clock.Always, pass)
-	if pass == votes.CountingVotes || err != nil {
-		return commands, err
-	}
-	found := &commands[len(commands)-1]
-	kept := clock.Span{From: s.LogTime().Expired, To: s.LogTime().Now + recountAheadMs}
-	for _, t := range book.Troubles() {
-		if kept.Overlaps(incident.Case{Slice: t.Key.Slice}.Span()) {
-			found.Troubles = append(found.Troubles, t.Key)
-		}
-	}
-	stored, err := readValue(s, func() ([]votes.TroubleKey, error) { return s.incidents.StoredCases(id) })
-	if err != nil {
-		return nil, err
-	}
-	found.Troubles = append(found.Troubles, stored...)
-	return commands, nil
-}
-
-// correctVotes returns one command at least, for some seconds of a lane, and a book of its reports that end in a span.
-func (s *Shard) correctVotes(ctx context.Context, id uint64, name command.LaneName, seconds relayvote.Seconds, ends clock.Span, pass votes.Pass) ([]command.Recount, *votes.Book, error) {
-	var counted *votes.EveryRelay
-	var partOfRoom bool
-	var c contents
-	for counted == nil {
-		var err error
-		// Under the lane's lock, and with nothing waiting for a flush, the book has counted exactly what it has of these reports.
-		c, err = s.contents(name, ends, func(h *held) {
-			partOfRoom = h.head.partOfRoom()
-			if s.votes.Flushed() {
-				counted = s.votes.ReadEveryRelay(seconds, id)
-			}
-		})
-		switch {
-		case err != nil:
-			return nil, nil, err
-		case c.lane != id:
-			return nil, nil, ErrNoLane
-		case counted == nil && !sleep.For(ctx, time.Millisecond):
-			return nil, nil, ctx.Err()
-		}
-	}
-	book, byRelease4 := votes.NewBook(), votes.NewBook()
-	if s.ClusterVersion() >= sessionsVoteFrom {
-		book.CountSessions()
-	}
-	if err := s.countAfresh(ctx, &c, partOfRoom, book, byRelease4); err != nil {
-		return nil, nil, err
-	}
-	if pass != votes.CountingVotes && !book.CountsSessions() {
-		return make([]command.Recount, 1), book, nil
-	}
-	commands, err := s.corrections(book.ReadEveryRelay(seconds, id), byRelease4.ReadEveryRelay(seconds, id), counted)
-	for i := range commands {
-		commands[i].Unawaited = pass != votes.CountingVotes && len(commands[i].Votes) > 0
-	}
-	return commands, book, err
-}
-
-// countAfresh counts a lane's reports in two empty books, of which the second needs only the votes.
-func (s *Shard) countAfresh(ctx context.Context, c *contents, partOfRoom bool, book, second *votes.Book) error {
-	voter, secondVoter := book.Voter(c.lane, partOfRoom), second.Voter(c.lane, partOfRoom)
-	var layout *report.Layout
-	var cursor, secondCursor *votes.Cursor
-	var row report.Row
-	return s.eachBatch(ctx, c, func(reports []exported) error {
-		for i := range reports {
-			saved := &reports[i].saved
-			if saved.Layout != layout {
-				layout, cursor = saved.Layout, new(votes.CursorOf(saved.Layout))
-				secondCursor = new(*cursor)
-			}
-			stamp := clock.StampOf(&saved.Decode(&row).Head)
-			who := votes.Reporter{Slot: reports[i].slot, Seated: len(c.sessions)}
-			voter.Count(cursor, layout, &stamp, &row, who)
-			secondVoter.Count(secondCursor, layout, &stamp, &row, who)
-			voter.NoteStrain(layout, &stamp, &row, who)
-			if relaysign.Vanished(layout, &row, nil) {
-				voter.NoteVanished(&stamp, who)
-			}
-		}
-		book.Flush()
-		second.Flush()
-		return nil
-	})
-}
-
-// corrections returns one command at least.
-func (s *Shard) corrections(reported, byRelease4, counted *votes.EveryRelay) ([]command.Recount, error) {
-	commands, size := []command.Recount{{Votes: map[string]relayvote.Tallies{}}}, 0
-	for _, relay := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(reported.Relays(), byRelease4.Relays())))) {
-		right, earlier := reported.Counted[relay], byRelease4.Counted[relay]
-		for _, period := range votes.Periods(slices.Concat(right, earlier)) {
-			sealed := votes.Reading{Sealed: counted.Sealed}
-			if err := s.read(func() error { return s.readVoteBlocks(&sealed, relayvote.Want{Relay: relay, Seconds: period}) }); err != nil {
-				return nil, err
-			}
-			rest := votes.Corrections(reported.Lane, period, right, earlier, append(sealed.Counted, counted.Counted[relay]...))
-			if len(rest.Counts) == 0 {
-				continue
-			}
-			size += len(relay) + len(rest.Counts)
-			if size > recountSeconds {
-				commands, size = append(commands, command.Recount{Votes: map[string]relayvote.Tallies{}}), 0
-			}
-			last := commands[len(commands)-1].Votes
-			last[relay] = append(last[relay], rest)
-		}
-	}
-	return commands, nil
-}
-
 func (s *Shard) recount(c *command.Recount) (command.Result, error) {
 	if c.Next.Step != s.votes.Recount().Step+1 {
 		return refused(apierr.Conflict, "the count of earlier votes has moved on")
@@ -324,6 +200,7 @@ func (s *Shard) advanceRecount(c *command.Recount) {
 	if c.Unawaited {
 		awaited = 0
 	}
+	s.votes.AddEarlierMarks(c.Lane, c.Marks)
 	s.votes.AddEarlier(c.Lane, c.Votes, awaited, c.Next)
 	for _, changed := range s.votes.TakeUnsettled() {
 		s.owe(s.ownerOfRelay(changed.Relay), changed.Stripes)

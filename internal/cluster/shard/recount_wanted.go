@@ -36,7 +36,7 @@ func (s *Shard) LacksVotes(span clock.Span) VotesLack {
 	if known.Cluster.ClusterVersion < sessionsVoteFrom {
 		return VotesLack{Any: true, InSpan: true}
 	}
-	if known.OldVotesUntil == 0 {
+	if known.OldVotesUntil == 0 || known.OldVotesCorrected {
 		return VotesLack{}
 	}
 	span = s.beforeUpgrade(span)
@@ -94,8 +94,11 @@ func (s *Shard) searchLane(ctx context.Context, l earlierLane, seconds relayvote
 	if found, err := s.hasUnconnected(ctx, l, ends); !found || err != nil {
 		return nil, err
 	}
-	commands, _, err := s.correctVotes(ctx, l.id, l.name, seconds, ends, votes.NotingTroubles)
-	return commands, err
+	r, err := s.reread(ctx, l.id, l.name, seconds, ends, votes.NotingTroubles)
+	if err != nil {
+		return nil, err
+	}
+	return s.corrections(r)
 }
 
 func (s *Shard) hasUnconnected(ctx context.Context, l earlierLane, ends clock.Span) (found bool, _ error) {

@@ -23,7 +23,9 @@ type settings struct {
 	OldRulesThrough uint64 `cbor:",omitempty"`
 	// OldVotesUntil is the log time from which votes have counted sessions, in a shard that had lanes before.
 	OldVotesUntil int64 `cbor:",omitempty"`
-	Era           Era   `cbor:",omitzero"`
+	// OldVotesCorrected says that a pass had corrected all the votes from before that by the time that the rules last changed.
+	OldVotesCorrected bool `cbor:",omitempty"`
+	Era               Era  `cbor:",omitzero"`
 }
 
 // ClusterVersion returns the cluster version that the log has given the shard so far.

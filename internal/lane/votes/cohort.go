@@ -43,6 +43,13 @@ func (v Voter) Mark(c *Cursor, who Tagged, second int64, flags cohort.Flags) {
 	b.pendingMarks = append(b.pendingMarks, pendingMark{number: who.Number, roster: who.Roster})
 	m := &b.pendingMarks[len(b.pendingMarks)-1]
 	m.Slot, m.Relay, m.RelayHash, m.Profile, m.Second, m.Flags = who.Slot, c.relay, c.relayHash, who.Profile, second, flags
+	v.noteMark(&m.Mark)
+	b.marks.Fetch(&m.Hashed)
+}
+
+// noteMark gives a mark its lane and lateness, and notes what it may change.
+func (v Voter) noteMark(m *cohort.Mark) {
+	b := v.book
 	var came lateness
 	if b.furthest.isLate(m.Second) { // a live report is spared the look-up of its relay
 		came = b.latenessOn(b.named(m.Relay), m.Second)
@@ -56,9 +63,13 @@ func (v Voter) Mark(c *Cursor, who Tagged, second int64, flags cohort.Flags) {
 		b.extend(&b.lateRelay, Source{Relay: incident.Cohorts.Relay}, relayvote.Seconds{First: m.Second, Next: m.Second + 1}.Span())
 	}
 	if m.Flags.Troubled() {
-		b.noteTrouble(TroubleKey{Relay: incident.Cohorts.Relay}, m.Second, relaysign.Harm{Seconds: 1}, Reporter{Seated: cohortSeats}, true)
+		v.NoteCohortTrouble(m.Second)
 	}
-	b.marks.Fetch(&m.Hashed)
+}
+
+// NoteCohortTrouble notes that a session with tags was in trouble in some second.
+func (v Voter) NoteCohortTrouble(second int64) {
+	v.book.noteTrouble(TroubleKey{Relay: incident.Cohorts.Relay}, second, relaysign.Harm{Seconds: 1}, Reporter{Seated: cohortSeats}, true)
 }
 
 // flushMarks runs under mu.

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"example.com/freezeframe/internal/diagnosis/cohort"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/lane/clock"
 )
@@ -92,6 +93,22 @@ func (b *Book) AddEarlier(lane uint64, byRelay map[string]relayvote.Tallies, awa
 	if next.Pass == Recounted {
 		b.wanted = nil
 	}
+}
+
+// AddEarlierMarks adds marks that a lane's earlier reports should have left. It must come before AddEarlier, which announces those that are late.
+func (b *Book) AddEarlierMarks(lane uint64, marks []cohort.Mark) {
+	for _, m := range marks {
+		b.Voter(lane, false).noteMark(&m)
+		b.mu.Lock()
+		b.marks.Add(&m)
+		b.mu.Unlock()
+	}
+}
+
+// DropVotes is for a book that is kept only for its troubles. It must follow a Flush.
+func (b *Book) DropVotes() {
+	b.Seal()
+	b.Stored(0)
 }
 
 // CountsSessions reports whether CountSessions has been called.

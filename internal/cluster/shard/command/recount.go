@@ -1,6 +1,7 @@
 package command
 
 import (
+	"example.com/freezeframe/internal/diagnosis/cohort"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/lane/votes"
 )
@@ -17,6 +18,8 @@ type Recount struct {
 	Votes map[string]relayvote.Tallies `cbor:",omitempty"`
 	// Unawaited says that verdicts may have been final without those votes, whatever their time. It needs cluster version 7.
 	Unawaited bool `cbor:",omitempty"`
+	// Marks has those of the lane's senders that release 4.0.0 left out. They need cluster version 8.
+	Marks []cohort.Mark `cbor:",omitempty"`
 	// Troubles has slices that may hold an incident.
 	Troubles []votes.TroubleKey `cbor:",omitempty"`
 	// Deferred says that the lane could not be read, and Resumed that one which was deferred is done.
