@@ -10,6 +10,7 @@ import (
 
 	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/diagnosis/cohort"
+	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/panics"
@@ -20,7 +21,7 @@ const (
 	cohortsMethod = "cohorts.v1"
 	// Tickets share a search for openLife from its start, which keeps a provisional verdict within 5 s of the other rooms.
 	// One on settled marks is known by their state, and is kept for longer.
-	openLife, settledLife = 4 * time.Second, 30 * time.Second
+	openLife, settledLife = 4 * time.Second, incident.SharedSearchMs * time.Millisecond
 	// searchWait bounds a shared search, which goes on when the ticket that began it gives up.
 	searchWait   = 10 * time.Second
 	searchesKept = 256

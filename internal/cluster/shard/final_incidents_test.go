@@ -245,6 +245,28 @@ func TestAJudgementThatAChangeOvertookIsMadeAgain(t *testing.T) {
 	}
 }
 
+// The search that a room's case shares with others may have begun before a late mark, though the judgement began after it.
+func TestAJudgementOnASharedSearchIsMadeAgainUntilThatHasALateMark(t *testing.T) {
+	r := newRig(1, 8192, start, 3000, 1<<32)
+	defer r.close()
+	opened, s := r.meet("a", "", 1, "u-0"), r.shards[0]
+	r.runTo(r.now + 300_000)
+	own := incident.Case{Subject: incident.Subject{Room: "a"}, Slice: opened / incident.SliceMs}
+	read := incident.Evidence{Subject: incident.Cohorts, Span: own.Span()}
+	marked := r.now
+	s.review(command.Review{Changed: []incident.Change{{Subject: read.Subject, Span: clock.Instant(opened)}}})
+	r.runTo(r.now + 2*incident.SharedSearchMs)
+	for _, c := range []struct {
+		at    int64
+		again bool
+	}{{r.now, false}, {marked + 5000, true}} {
+		s.review(command.Review{Judged: []command.Judged{{Case: own, At: c.at, Closed: true, Read: []incident.Evidence{read}}}})
+		if again := slices.ContainsFunc(s.suspects(), func(o incidentstore.Suspect) bool { return o.Case == own }); again != c.again {
+			t.Errorf("begun %d ms after the mark, it is to be judged again: %v", c.at-marked, again)
+		}
+	}
+}
+
 func (s *rigShard) review(review command.Review) { s.do(command.KindReview, &review) }
 
 func (s *rigShard) suspects() []incidentstore.Suspect {

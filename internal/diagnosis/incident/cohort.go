@@ -15,6 +15,9 @@ import (
 // It is kept and judged like a relay. No relay has its id, which is not UTF-8.
 var Cohorts = Subject{Relay: "\xffcohorts"}
 
+// SharedSearchMs is for how long from its start a search of settled marks may be shared.
+const SharedSearchMs = 30_000
+
 // CohortScope is where the cohorts' faults of a slice are looked for. It reaches beyond the slice, so that a fault
 // with only a moment in it is still judged on enough of its time.
 func CohortScope(c Case) cohort.Scope {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/cluster/shard/table"
 	"example.com/freezeframe/internal/diagnosis/incident"
@@ -19,6 +20,8 @@ const (
 	recentPrefix  = casePrefix + "c" // a time and a log index: the changes that a command brought
 	// recentLife, in ms, is far longer than a judgement is on its way.
 	recentLife = 30 * 60_000
+	// sharedSearchesFrom is the cluster version from which readSince allows for those.
+	sharedSearchesFrom = placement.VersionOfRelease6
 )
 
 // reader is a case that has read some of a subject's evidence.
@@ -67,13 +70,23 @@ func (s *Store) eachReaders(e incident.Evidence, visit func(key string, readers 
 	return nil
 }
 
+// readSince returns the time from which a judgement may have missed a change to some evidence.
+// Rooms' cases share their searches for cohorts, and a late mark that comes with no vote does not end that sharing.
+func (s *Store) readSince(judged *command.Judged, e incident.Evidence) int64 {
+	sharesSearch := judged.Case.Room != "" && e.Subject == incident.Cohorts
+	if sharesSearch && s.shard.ClusterVersion() >= sharedSearchesFrom {
+		return judged.At - incident.SharedSearchMs
+	}
+	return judged.At
+}
+
 // noteReader keeps what a closed case has read, and has it judged again if that has changed since. It runs under the table's lock.
 func (s *Store) noteReader(of votes.TroubleKey, judged *command.Judged, recent []recentChange) error {
 	outdated := judged.At < s.shard.LogTime().Now-recentLife
 	for _, e := range judged.Read {
 		subject := hashOf(e.Subject)
 		outdated = outdated || slices.ContainsFunc(recent, func(c recentChange) bool {
-			return c.Subject == subject && c.at >= judged.At && c.Span.Overlaps(e.Span)
+			return c.Subject == subject && c.at >= s.readSince(judged, e) && c.Span.Overlaps(e.Span)
 		})
 		if judged.Case.AlwaysReads(e) {
 			continue
@@ -130,8 +143,12 @@ func (s *Store) noteRecent(changes ...incident.Change) {
 func (s *Store) changesMissedBy(judged []command.Judged) (recent []recentChange, _ error) {
 	since := clock.Always.To
 	for i := range judged {
-		if judged[i].Closed {
-			since = min(since, judged[i].At)
+		if !judged[i].Closed {
+			continue
+		}
+		since = min(since, judged[i].At)
+		for _, e := range judged[i].Read {
+			since = min(since, s.readSince(&judged[i], e))
 		}
 	}
 	if since == clock.Always.To {

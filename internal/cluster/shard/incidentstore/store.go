@@ -21,6 +21,7 @@ import (
 
 // Shard is what the store needs to know of the replica that it is part of.
 type Shard interface {
+	ClusterVersion() int
 	LogTime() watermark.LogTime
 	// Begun is the log index of the command that is being applied.
 	Begun() uint64
