@@ -1,0 +1,26 @@
+# A cluster rolls only from the release before
+
+## The problem
+
+To roll from 4.0.0, release 5.0.0 kept a frozen copy of that release's toll reader, had its nodes hear tickets, and put panels off. A roll from both would have needed a second frozen reader, and three kinds of lane in one answer.
+
+## What was done
+
+The least cluster version is that of 5.0.0. A directory of 4.0.0 goes the way of earlier ones: the node waits until the old cluster has stopped, and marks it. Its log needs no conversion. The version then goes to 7 at once, and to 8 some seconds later.
+Every gate in `Apply` stays, as old logs must replay. Some 1,000 lines went, with the gates that only spared processes of 4.0.0.
+
+## One release for each answer
+
+The changes to what a lane answers were read one by one. Stamps and a room's own votes are new fields, whose answers say who heeded them, so a ticket needs no steering. Only a toll is counted otherwise, as it reads sessions by the rules.
+
+| who asks for a toll | what happens | the other way, and why not |
+| --- | --- | --- |
+| an upgraded process | It asks upgraded copies, by a method that 5.0.0 does not serve. If a shard has none, it fetches the reports and counts them, as [before](one-release-an-answer.md) | To pass the page to an old node. That takes only tickets from its peers |
+| a process of 5.0.0 | The upgraded lane counts in today's way, and marks the toll as an estimate | A frozen reader again, which is the whole of `episode`. Or to refuse, so that an old copy answers: edges are replaced last, when there is none |
+
+A list of the affected is asked for in pages of each lane's slots, and fetched reports have other slots. So the fetch gives everybody on the first page, and refuses a later one.
+
+## What is left
+
+- A toll of over 100,000 reports is an estimate while one of the room's shards has no upgraded copy, and its `affected.csv` is refused. In the documented order that takes more than three nodes.
+- The `affected.csv` of a process of 5.0.0 has no place for the mark. It lists those whom today's reader finds for that release's incident.
