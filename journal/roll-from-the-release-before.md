@@ -7,7 +7,7 @@ To roll from 4.0.0, release 5.0.0 kept a frozen copy of that release's toll read
 ## What was done
 
 The least cluster version is that of 5.0.0. A directory of 4.0.0 goes the way of earlier ones: the node waits until the old cluster has stopped, and marks it. Its log needs no conversion. The version then goes to 7 at once, and to 8 some seconds later.
-Every gate in `Apply` stays, as old logs must replay. Some 1,000 lines went, with the gates that only spared processes of 4.0.0.
+Every gate in `Apply` stays, as old logs must replay. Some 800 lines went, with the gates that only spared processes of 4.0.0.
 
 ## One release for each answer
 
