@@ -209,6 +209,7 @@ Their figures cannot be measured again on the very same code.
 - [kubernetes](kubernetes.md): The Helm chart founds a cluster only once.
 - [edge-keys](edge-keys.md): An edge holds keys that can do less than a node's.
 - [keep-alive](keep-alive.md): Idle connections outlast those of a load balancer.
+- [roll-from-the-release-before](roll-from-the-release-before.md): A cluster rolls only from the release before.
 
 ## Simulation and testing
 

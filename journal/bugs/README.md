@@ -761,6 +761,11 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [A shard waited for ever if two disks were lost during the upgrade](upgrade-outlives-its-origin.md).
 - [Final incidents changed in an upgrade, and stayed final](incidents-changed-in-silence.md).
 - [`helm rollback` stopped nodes that held copies](rollback-stops-members.md).
+- [Nodes of another release missed a restore](old-nodes-miss-the-restore.md).
+- [A provider's fault from before the upgrade stayed sixteen senders' faults](old-rooms-lack-cohort-marks.md).
+- [Edges that paused for 8 s were shut out](paused-edges-shut-out.md).
+- [The pass after an upgrade kept a page for each scattered report](recount-fills-memory.md).
+- [One short report stopped a shard's seals for good](short-report-stops-seals.md).
 
 ## Tests and the fault harness
 

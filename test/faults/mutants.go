@@ -134,7 +134,7 @@ var mutants = map[string]mutant{
 		[]string{rig.Calm}, check.Timelines,
 	},
 	"free-text-misread": {
-		patch("query/ask_weigh.go", "t.verdict, t.err = d.judge(ctx, t.subject, opt)", "wider := *t.subject\nwider.span = wider.span.Widen(0, 60_000)\nt.verdict, t.err = d.judge(ctx, &wider, opt)"),
+		patch("query/ask_weigh.go", "if t.err == nil {\n\t\t\tt.verdict, t.err = d.judge(ctx, t.subject, opt)", "if t.err == nil {\nwider := *t.subject\nwider.span = wider.span.Widen(0, 60_000)\nt.verdict, t.err = d.judge(ctx, &wider, opt)"),
 		[]string{"kill"}, check.Understood,
 	},
 	"name-erased-in-one-lane": {
