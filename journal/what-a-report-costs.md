@@ -27,6 +27,12 @@ A seeded test draws odd habits, passes them through a gateway, and weighs a shar
 A log of 5.0.0 with such reports replayed within its memory, and the nodes were killed all the same. The pass that follows an upgrade read the whole lane into a fresh book, which took 690 MB.
 With that mended there were still 12 kills: between two prunings the log made 1.5 million notes of trouble on far-off times, and each seal copied them. So a book with 100,000 notes takes no more of those, and all copies number their notes anew at cluster version 8.
 
+## What an independent test then found
+
+- **Tracks times pages.** Six posts of 256 lossy tracks, a minute apart, still killed the nodes. Each troubled track has its own pages of 8 s in the windows, which the shard's bound left out, so that it was five times too low. The property test had missed that, as windows are made only on demand. The bound and the gateway's rate now both count tracks for each page, one request may overdraw only so far, and the test weighs the windows.
+- **Retries used the rate up.** A long backlog that got 503 in an outage paid for its pages at each try. A refusal by the cluster now gives them back.
+- **One participant with 250 sessions** still stalled a shard for 4.5 s. The search now begins with the session that had the last track.
+
 ## Cost
 
 The gateway works out each report's corrected time once more. That was not measured by itself. A background tab can deliver about a day of reports at once, where it could deliver a month.

@@ -14,15 +14,21 @@ const (
 	pagesBurst, pagesPerSecond = 2560, 10
 	// leapPages is what a page costs that has no neighbour. A long freeze leaves notes on the minutes before it, which neighbours share.
 	leapPages = 8
+	// Each troubled track has pages of its own in the windows. So many cost as much as one page of the rest.
+	tracksInPage = 8
+	// mostPagesAtOnce is how far one request may overdraw the burst. It is a full post of usual reports, however they lie.
+	mostPagesAtOnce = 1000 * (leapPages + 1)
 	// nearPages apart are the reports of a background tab.
 	nearPages = 2
-	// pagesInRun bounds how far a stream can overdraw the burst. A post can by its 1,000 reports.
+	// pagesInRun keeps a stream's run below that.
 	pagesInRun = 64
 	// recentPages is the bits of reach.opened.
 	recentPages = 64
 
 	pageTime = time.Second / pagesPerSecond
 )
+
+var errReachAtOnce = apierr.New(apierr.TooLarge, "these reports have too many tracks at too many different times: send fewer in one request")
 
 var errReach = apierr.New(apierr.RateLimited,
 	"this session's reports are scattered over too much time: the limit is %d hours of reports that adjoin, or %d that lie minutes apart", pagesBurst*32/3600, pagesBurst/leapPages)
@@ -63,22 +69,30 @@ func (r *recentlyOpened) open(relay uint32, page int64) (cost int) {
 	return cost
 }
 
-// take charges for the pages that some runs open. A session that is over its limit may go on in those that it has.
-func (r *reach) take(now time.Duration, runs []Run) error {
+// take charges for the pages that some runs open, and returns the charge. A session that is over its limit may go on in those that it has.
+func (r *reach) take(now time.Duration, runs []Run) (time.Duration, error) {
 	recent, cost := r.recent, 0
 	for i := range runs {
 		for _, page := range runs[i].pages {
-			cost += recent.open(runs[i].Layout.relay, page)
+			if opened := recent.open(runs[i].Layout.relay, page); opened > 0 {
+				cost += opened + runs[i].Layout.received/tracksInPage
+			}
 		}
 	}
 	if cost == 0 {
-		return nil
+		return 0, nil
 	}
-	owed := max(time.Duration(r.fullAt.Load())-now, 0)
-	if owed >= pagesBurst*pageTime {
-		return errReach
+	owed, charge := max(time.Duration(r.fullAt.Load())-now, 0), time.Duration(cost)*pageTime
+	switch {
+	case cost > mostPagesAtOnce:
+		return 0, errReachAtOnce
+	case owed >= pagesBurst*pageTime:
+		return 0, errReach
 	}
 	r.recent = recent
-	r.fullAt.Store(int64(now + owed + time.Duration(cost)*pageTime))
-	return nil
+	r.fullAt.Store(int64(now + owed + charge))
+	return charge, nil
 }
+
+// refund is for reports that the cluster could not take, and has asked for again.
+func (r *reach) refund(charge time.Duration) { r.fullAt.Add(-int64(charge)) }

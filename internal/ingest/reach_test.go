@@ -1,6 +1,7 @@
 package ingest_test
 
 import (
+	"context"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -35,6 +36,30 @@ func TestReportsThatAreScatteredOverTimeHaveARateLimit(t *testing.T) {
 		}
 		r.want(r.save(anna, spaced(saved-1, 1, 660_000*7)), "")
 		r.want(r.save(command.Address{Shard: anna.Shard, Lane: anna.Lane}, spaced(0, 1000, 660_000)), "")
+	})
+}
+
+func TestARequestThatOpensTooManyPagesOfTracksIsTooLarge(t *testing.T) {
+	run(t, ingest.Options{}, func(r rig) {
+		wide := watching(0, 900, report.MaxTracks, func(_, track int) int { return track })
+		r.want(r.save(anna, wide), "")
+		for i, one := range spaced(900, len(wide), 60_000) {
+			wide[i].Seq, wide[i].T, wide[i].Clock = one.Seq, one.T, nil
+		}
+		r.want(r.save(anna, wide), apierr.TooLarge)
+		r.want(r.save(anna, wide[:100]), "")
+	})
+}
+
+func TestRetriesInAnOutageUseUpNoneOfTheLimitOnScatteredReports(t *testing.T) {
+	run(t, ingest.Options{}, func(r rig) {
+		r.shards.Before(func(context.Context, uint32) error { return apierr.New(apierr.Unavailable, "it has no leader") })
+		for range 20 {
+			r.want(r.save(anna, spaced(0, 480, 60_000)), apierr.Unavailable)
+		}
+		r.shards.Before(nil)
+		time.Sleep(time.Second)
+		r.want(r.save(anna, spaced(0, 480, 60_000)), "")
 	})
 }
 

@@ -30,7 +30,11 @@ func (l *Lane) noteVanished(slot uint32, layout *report.Layout, stamp *clock.Sta
 			}
 			scratch.senders[t.From] = layouts
 		}
-		return slices.ContainsFunc(layouts, func(sent *report.Layout) bool { return scratch.mutes.saysOff(sent, t.Track) })
+		at := slices.IndexFunc(layouts, func(sent *report.Layout) bool { return scratch.mutes.saysOff(sent, t.Track) })
+		if at > 0 { // the sender's next track is likely of the same session
+			layouts[0], layouts[at] = layouts[at], layouts[0]
+		}
+		return at >= 0
 	}
 	if relaysign.Vanished(layout, &scratch.row, saidOff) {
 		l.voter.NoteVanished(stamp, votes.Reporter{Slot: slot, Seated: l.activeSessions()})
@@ -53,5 +57,5 @@ func (l *Lane) latestLayoutsOf(participant string, stamp *clock.Stamp) (layouts 
 			layouts = append(layouts, s.form.outline)
 		}
 	}
-	return layouts
+	return slices.Compact(layouts)
 }

@@ -150,7 +150,9 @@ func (l *Lane) KeepUp() {
 
 // MostWindowBytes bounds the memory that the signs of trouble in the unsealed reports take once their windows are made.
 // That can be a hundred times the reports' own, but is next to nothing if the signs do not change.
-func (l *Lane) MostWindowBytes() int { return l.open.decoded * summary.MostBytesPerTrack }
+func (l *Lane) MostWindowBytes() int {
+	return l.open.decoded*summary.MostBytesPerTrack + l.open.troubledPages*summary.PageBytes
+}
 
 // WeighWindows brings the windows of the unsealed reports up to date, and returns the bytes that they have grown by since its last call.
 func (l *Lane) WeighWindows() (grown int) {

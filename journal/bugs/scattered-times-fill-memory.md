@@ -8,4 +8,4 @@
 
 **Fix.** See [what a report costs](../what-a-report-costs.md).
 
-**Tests.** `TestOddReportsCountWithTheMemoryThatTheyTakeAndOneSessionsAreBounded`, which 13 of its 24 seeds failed before, `TestReportsThatAreScatteredOverTimeHaveARateLimit` and `TestNoBacklogMeetsTheLimitOnScatteredReports`.
+**Tests.** `TestOddReportsCountWithTheMemoryThatTheyTakeAndOneSessionsAreBounded`, which 13 of its first 24 seeds failed before, `TestReportsThatAreScatteredOverTimeHaveARateLimit` and `TestNoBacklogMeetsTheLimitOnScatteredReports`.

@@ -31,8 +31,8 @@ type habits struct {
 func drawHabits(dice *rand.Rand) habits {
 	pick := func(from ...int64) int64 { return from[dice.IntN(len(from))] }
 	return habits{
-		apart: pick(0, 1000, 33_000, 64_000, 100_000, 672_000, 7_200_000) * pick(1, -1), dur: pick(0, 1000, 5000, 60_000), freezeMs: pick(0, 900, 250_000),
-		tracks: int(pick(1, 1, 4, 64)), relays: int(pick(1, 1, 3, 1000)), anchored: dice.IntN(4) > 0, sends: dice.IntN(2) == 0,
+		apart: pick(0, 1000, 8000, 33_000, 60_000, 64_000, 100_000, 672_000, 7_200_000) * pick(1, -1), dur: pick(0, 1000, 5000, 60_000), freezeMs: pick(0, 900, 250_000),
+		tracks: int(pick(1, 1, 4, 64, report.MaxTracks)), relays: int(pick(1, 1, 3, 1000)), anchored: dice.IntN(4) > 0, sends: dice.IntN(2) == 0,
 	}
 }
 
@@ -124,15 +124,15 @@ func heapInUse() int64 {
 
 // It runs alone, as it weighs the heap.
 func TestOddReportsCountWithTheMemoryThatTheyTakeAndOneSessionsAreBounded(t *testing.T) {
-	const mostReports, slack, mostOfOneSession = 6000, 1 << 20, 24 << 20
-	seeds := uint64(24)
+	const mostReports, slack, mostOfOneSession, mostWindows = 6000, 1 << 20, 24 << 20, 64 << 20
+	seeds := uint64(32)
 	if testing.Short() {
 		seeds = 3
 	}
 	for seed := range seeds {
 		h := drawHabits(rand.New(rand.NewPCG(seed, 2)))
 		s := newLoneShard(t)
-		entries := entriesOf(s.join("odd", "odd"), h.burst(t, mostReports/h.tracks+500), h.relays > 1)
+		entries := entriesOf(s.join("odd", "odd"), h.burst(t, mostReports/h.tracks+1000), h.relays > 1)
 		before := heapInUse()
 		for _, entry := range entries {
 			s.apply(entry)
@@ -141,6 +141,10 @@ func TestOddReportsCountWithTheMemoryThatTheyTakeAndOneSessionsAreBounded(t *tes
 		grown, counted := heapInUse()-before, s.Unsealed()
 		if grown > 4*counted+slack || grown > mostOfOneSession {
 			t.Errorf("seed %d, %+v: %d reports take %d KiB, and count as %d", seed, h, len(entries), grown>>10, counted>>10)
+		}
+		// The windows are made when they are asked for. Until then, the shard goes by a bound.
+		if bound, windows := s.WeighWindows(); windows > 4*bound+slack || windows > mostWindows {
+			t.Errorf("seed %d, %+v: the windows of %d reports take %d KiB, and count as %d", seed, h, len(entries), windows>>10, bound>>10)
 		}
 		runtime.KeepAlive(entries)
 	}

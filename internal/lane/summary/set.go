@@ -381,7 +381,13 @@ func (sh *Shape) append(dst []byte) []byte {
 }
 
 // These are about what a name and a page of a tally take in memory.
-const nameBytes, pageBytes = 96, 320
+const (
+	nameBytes = 96
+	PageBytes = 320
+)
+
+// PageOf numbers the page of a tally in which a time lies.
+func PageOf(at int64) int64 { return secondOf(at) >> pageShift }
 
 // MostBytesPerTrack is about what one troubled track of one report adds to a set if it joins no other: a mark and a hurt, in lists with room to grow.
 const MostBytesPerTrack = 80
@@ -392,5 +398,5 @@ func (s *Set) Bytes() int {
 	if s.sealed != nil {
 		return n + int(s.sealed.size.Load())
 	}
-	return n + nameBytes*s.open.planned + pageBytes*s.open.pages + s.open.arrivals.bytes()
+	return n + nameBytes*s.open.planned + PageBytes*s.open.pages + s.open.arrivals.bytes()
 }
