@@ -74,6 +74,10 @@ type others struct {
 	ownVotes map[relayvote.Want][]relayvote.Tally
 	// caughtUp has the wants in which that room has been brought up to date.
 	caughtUp []relayvote.Want
+	// amongFew says that the totals have so few rooms that they were read anew.
+	amongFew bool
+	// searched has the searches for cohorts that have been made.
+	searched map[CohortsQuestion]*searchResult
 	// surveyed says that the rules have asked for a survey.
 	surveyed bool
 	// open has the relays whose watermarks have not passed, and gap says why some rooms were not read.
@@ -128,6 +132,9 @@ func (o *others) Compare(questions ...relayvote.Question) ([]relayvote.Control, 
 		return relayvote.Want{Relay: q.Relay, Seconds: q.Reads(o.reads)}
 	}
 	if err := o.fetchControls(questions, wantOf, totalsBeside); err != nil {
+		return nil, err
+	}
+	if err := o.searchAhead(questions); err != nil {
 		return nil, err
 	}
 	controls := make([]relayvote.Control, len(questions))
@@ -304,13 +311,8 @@ func heedChanges[T any](o *others, q relayvote.Question, seconds relayvote.Secon
 // final reports whether the watermarks of the room and of every relay that was read have passed, as far as they were reached.
 func (o *others) final() bool { return o.closed && len(o.open) == 0 }
 
+// changed reports whether late or erased votes bear on a finding.
+func (o *others) changed() bool { return o.late+o.erased > 0 || o.inPieces }
+
 // status is that of all that was read of other rooms.
-func (o *others) status() verdict.Status {
-	switch {
-	case !o.final():
-		return verdict.Provisional
-	case o.late+o.erased > 0 || o.inPieces:
-		return verdict.Revised
-	}
-	return verdict.Final
-}
+func (o *others) status() verdict.Status { return statusOf(!o.final(), o.changed()) }

@@ -18,23 +18,34 @@ import (
 // namedInSentence is how many of the awaited a sentence names.
 const namedInSentence = 2
 
+// statusOf is that of an answer, given whether reports that it reads can still come in time, and whether any came late or are gone.
+func statusOf(open, changed bool) verdict.Status {
+	switch {
+	case open:
+		return verdict.Provisional
+	case changed:
+		return verdict.Revised
+	}
+	return verdict.Final
+}
+
 // setStatus fills in all that depends on when one asks.
 func (h *hearing) setStatus(v *verdict.Verdict) {
 	c := &h.first.Coverage
 	v.Coverage = verdict.Coverage{Reports: c.Reports, Expected: c.Reports + c.Owed, MissingSessions: c.Missing}
 	v.Late = h.first.Late
 	defer func() { v.SetStatus(v.Status) }()
+	// A final may have been given before the room's late reports, and nothing may be provisional after that.
+	awaitsReports := !h.others.final() && !h.others.revised
 	var clause string
-	switch {
-	case !h.others.final() && !h.others.revised:
-		v.Status, v.Waiting = verdict.Provisional, h.waiting(v.Culprit)
-		clause = "provisional: " + h.waitingClause(v.Waiting)
-	case v.Late+h.others.late+h.others.erased > 0 || h.others.inPieces:
-		clause = "revised: " + h.revisedClause()
-		v.Status, v.Late = verdict.Revised, v.Late+h.others.late
-	default:
-		v.Status = verdict.Final
+	switch v.Status = statusOf(awaitsReports, v.Late > 0 || h.others.changed()); v.Status {
+	case verdict.Final:
 		return
+	case verdict.Revised:
+		v.Late, clause = v.Late+h.others.late, "revised: "+h.revisedClause()
+	case verdict.Provisional:
+		v.Waiting = h.waiting(v.Culprit)
+		clause = "provisional: " + h.waitingClause(v.Waiting)
 	}
 	v.Sentence = fmt.Sprintf("%s (%s).", strings.TrimSuffix(v.Sentence, "."), clause)
 }
@@ -43,8 +54,6 @@ func (h *hearing) setStatus(v *verdict.Verdict) {
 type standing struct {
 	rounds rounds
 	span   clock.Span
-	// further is how many ms later than a verdict's the reports can end that the view reads. They all begin before the watermark that closes it.
-	further int64
 	// closed is as of the first round. changed says that, as of any, reports had come late or those just before the span had expired.
 	asked, closed, changed bool
 	// mu guards those, as rounds may run together.
@@ -52,7 +61,7 @@ type standing struct {
 }
 
 func (s *standing) ask(q *scan.Question) (*scan.Answer, error) {
-	q.Late = new(s.span.Widen(readsBefore, readsAfter+s.further))
+	q.Late = new(s.span.Widen(readsBefore, readsAfter))
 	answer, err := s.rounds(q)
 	if err != nil {
 		return nil, err
@@ -66,18 +75,15 @@ func (s *standing) ask(q *scan.Question) (*scan.Answer, error) {
 	return answer, nil
 }
 
-func (s *standing) status() verdict.Status {
-	switch {
-	case !s.closed:
-		return verdict.Provisional
-	case s.changed:
-		return verdict.Revised
-	}
-	return verdict.Final
-}
+func (s *standing) status() verdict.Status { return statusOf(!s.closed, s.changed) }
 
 func (h *hearing) waiting(culprit string) *verdict.Waiting {
 	w := &verdict.Waiting{Until: h.reads().To, Sessions: h.first.Coverage.Awaited, Relays: h.others.open, ReportedTo: reportedTo(h.first.People), OthersAge: h.others.age}
+	for _, own := range h.first.Accounts.Of(h.participant) {
+		if len(own.Rows) > 0 {
+			w.ReportedErr = max(w.ReportedErr, int64(own.Rows[len(own.Rows)-1].At.Err))
+		}
+	}
 	for _, m := range h.first.Coverage.Named {
 		w.People = append(w.People, verdict.Awaited{Participant: m.Participant, Name: m.Name, Session: m.Session})
 	}
@@ -119,8 +125,11 @@ func (o *others) lacks() []string {
 
 func (h *hearing) revisedClause() string {
 	var parts []string
-	if h.first.Late > 0 {
-		parts = append(parts, plural(h.first.Late, "report")+" came late")
+	if reports := h.first.Late - h.first.LateSessions; reports > 0 {
+		parts = append(parts, plural(reports, "report")+" came late")
+	}
+	if h.first.LateSessions > 0 {
+		parts = append(parts, plural(h.first.LateSessions, "registration")+" came late")
 	}
 	if h.others.late > 0 {
 		parts = append(parts, plural(h.others.late, "report")+" from other rooms came late")
