@@ -307,7 +307,7 @@ func (m *message) missesWriter(i int) bool {
 
 // failsToJoin reports whether the token at i is the "join" of "couldn't join", in a text that tells of no other trouble.
 func (m *message) failsToJoin(i int) bool {
-	return m.tokens[i].is(joined) && m.prev(i).is(fails) && !m.namesTrouble
+	return m.token(i).is(joined) && m.prev(i).is(fails) && !m.namesTrouble
 }
 
 // AboutEverybody reports whether the ticket complains of a trouble that a crowd had: "it froze for everyone".
