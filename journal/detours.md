@@ -19,7 +19,7 @@ A read can use any majority of a shard's copies, but a write must reach the lead
 `internal/cluster/rpc/detour.go` chooses the way, and `tunnel.go` carries it. [The format](../docs/formats/peer.md#detours) has the times.
 A dead node and a broken link look the same from one side, so the client does not guess. It changes ways only when the node has answered on another one.
 
-Raft's messages stay on the direct links. Raft needs only a majority, and its election timeouts are better measured without a third node in between.
+Raft's messages at first stayed on the direct links, since Raft needs only a majority. That [stopped drains and rebuilds](bugs/broken-link-stops-rebuild.md), so they now take the same way.
 
 ## What it costs
 

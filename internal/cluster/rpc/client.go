@@ -130,14 +130,11 @@ func (c *Client) CallAs(ctx context.Context, class Class, addr, method string, b
 }
 
 // Send queues a one-way message, whose body is what fill appends to its
-// argument. It never blocks, and the message is lost if the connection fails. It takes no detour.
+// argument. It never blocks, and the message is lost if the connection fails.
 func (c *Client) Send(class Class, addr, method string, fill func(dst []byte) []byte) error {
-	return c.link(linkKey{addr, direct, class}).send(kindMessage, 0, method, fill)
-}
-
-// SendByAnyWay is Send on the way that calls take, which leads through another node while the link is broken.
-func (c *Client) SendByAnyWay(class Class, addr, method string, fill func(dst []byte) []byte) error {
-	return c.link(linkKey{addr, c.wayTo(addr).via, class}).send(kindMessage, 0, method, fill)
+	l := c.link(linkKey{addr, c.wayTo(addr).via, class})
+	l.carriesMessages.Store(true)
+	return l.send(kindMessage, 0, method, fill)
 }
 
 func (c *Client) dial(ctx context.Context, addr, via string) (*conn, error) {
@@ -195,6 +192,9 @@ func (c *Client) link(key linkKey) *link {
 	go func() {
 		l.fail(l.run(c))
 		time.Sleep(redialAfter)
+		if l.carriesMessages.Load() {
+			c.Doubt(l.addr)
+		}
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		delete(c.links, key)
@@ -211,6 +211,8 @@ type link struct {
 
 	sent, heard atomic.Bool   // since the watchdog last looked
 	used        chan struct{} // wakes the watchdog
+	// carriesMessages says that its failure must cast doubt on its way, as no caller waits to see it.
+	carriesMessages atomic.Bool
 	// version is the latest cluster version that both ends know, once it is connected.
 	version atomic.Int32
 

@@ -19,7 +19,7 @@ import (
 // node sends an echo along it, and then along other ways. It changes ways only if the node answers on another, and still
 // does not on the one in use. The calls that wait on the old way then fail, and their callers repeat them on the new one.
 //
-// Only Raft's messages always go directly. Raft needs no more than a majority, and chooses its leaders by the links that work.
+// Raft's messages take the same way. A majority is enough for a write, but a new copy must hear the leader, and one that restarts both peers.
 
 const (
 	// direct stands for no node in between.
@@ -77,7 +77,7 @@ func (c *Client) wayTo(addr string) way {
 	return c.ways[addr]
 }
 
-// Doubt has the client look for another way to a node, in the background. A call whose connection fails does that by itself,
+// Doubt has the client look for another way to a node, in the background. A call or message whose connection fails does that by itself,
 // but a silent connection takes seconds to fail. So call it when an answer that should be quick is overdue.
 func (c *Client) Doubt(addr string) {
 	c.mu.Lock()

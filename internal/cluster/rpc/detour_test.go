@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -136,6 +137,32 @@ func TestCallsAndStreamsGoRoundABrokenLinkUntilItIsMended(t *testing.T) {
 			})
 			m.links.Delete(far)
 			m.eventually("the edge goes directly again", func() bool { return m.edge.wayTo(far).via == direct })
+		})
+	}
+}
+
+// Two nodes that share a group need make no call to each other, so the messages alone must find the way.
+func TestMessagesGoRoundABrokenLinkThoughNoCallDoubtsIt(t *testing.T) {
+	t.Parallel()
+	for _, b := range []breakage{refuses, dropsOutward} {
+		t.Run(string(b), func(t *testing.T) {
+			t.Parallel()
+			m := newMesh(t, 3)
+			far := m.nodes[0]
+			var latest atomic.Value
+			far.HandleMessage("note", func(body []byte) { latest.Store(string(body)) })
+			sender := client(t, ClientConfig{Dial: m.links.dial})
+			sender.AllowDetours(m.edge.members)
+			deliver := func(class Class, note string) {
+				m.eventually("a message arrives "+note, func() bool {
+					_ = sender.Send(class, far.Addr(), "note", bytesOf([]byte(note))) // it is sent again
+					return latest.Load() == note
+				})
+			}
+			deliver(Small, "directly")
+			m.links.Store(far.Addr(), b)
+			deliver(Small, "round the link")
+			deliver(Bulk, "in bulk")
 		})
 	}
 }

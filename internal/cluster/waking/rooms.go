@@ -62,7 +62,7 @@ func (b *Board) Run(ctx context.Context, cluster Cluster) {
 		b.exchangeRooms(func(body []byte) {
 			for _, node := range cluster.Nodes() {
 				// A client whose trouble goes on raises another alarm.
-				_ = cluster.Peers.SendByAnyWay(rpc.Small, node, roomsMethod, func(dst []byte) []byte { return append(dst, body...) })
+				_ = cluster.Peers.Send(rpc.Small, node, roomsMethod, func(dst []byte) []byte { return append(dst, body...) })
 			}
 		})
 	}

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/ingest"
 	"example.com/freezeframe/internal/server/node"
 )
@@ -98,4 +99,35 @@ func TestIncidentsBackupsAndErasuresCrossABrokenLinkBetweenTwoLeaders(t *testing
 	})
 	check(t, c.backUp(monitor, io.Discard))
 	check(t, c.despiteStalls(func() error { return c.nodes[monitor].Router.Erasures.EraseRoom(c.ctx, m.id) }))
+}
+
+// Every shard ends up with a copy at each end of the broken link.
+func TestADrainEndsBesideABrokenLink(t *testing.T) {
+	t.Parallel()
+	c := plan(t, 4, node.Config{})
+	var apart atomic.Value
+	for i := range c.configs {
+		self := c.configs[i].Address
+		c.configs[i].Dial = dialUnless(func(to string) bool {
+			return apart.Load() == [2]string{self, to} || apart.Load() == [2]string{to, self}
+		})
+	}
+	check(t, c.found("", nil))
+	apart.Store([2]string{c.configs[1].Address, c.configs[2].Address})
+	drained := c.configs[3].Address
+	c.eventually("the drain is accepted", func() bool {
+		return c.nodes[0].Change(c.ctx, placement.Change{Action: placement.Drain, Addr: drained}) == nil
+	})
+	c.eventually("every copy has left the node", func() bool {
+		layout, _ := c.nodes[0].Route.Map()
+		for _, group := range layout.Groups {
+			if group.Moving() || group.On(layout.NodeAt(drained).ID) != 0 {
+				return false
+			}
+		}
+		return true
+	})
+	for _, n := range c.nodes[:3] {
+		c.eventually("the nodes that stay are ready", func() bool { return n.Ready() == nil })
+	}
 }
