@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 	"time"
 
@@ -313,7 +314,7 @@ func (g *Group) stranded() bool {
 	return g.raft != nil && a.peer != 0 && a.phase == releasing && g.anchorClock()-a.heardAt[a.peer] >= g.node.leaderless()
 }
 
-// leave has the copy anchor itself for good, and reports whether that is still under way.
+// leave has the copy anchor itself for good and then release its peers, and reports whether that is still under way.
 func (g *Group) leave() (waiting bool) {
 	g.do(func() {
 		a := &g.anchoring
@@ -323,6 +324,20 @@ func (g *Group) leave() (waiting bool) {
 		a.leaving = true
 		// Four voters are soon three again.
 		waiting = g.mayAnchor() && (a.peer == 0 || a.phase != held) || len(g.members.voters) > placement.Copies && slices.Contains(g.want.Members, g.id)
+		if !waiting && len(a.holds) > 0 {
+			g.giveUpHolds()
+			waiting = true // until the messages have left
+		}
 	})
 	return waiting
+}
+
+// giveUpHolds releases the peers that are anchored here. The holds would end with this process
+// anyway, but a peer cannot tell that from a cut, and would go on ignoring the third voter.
+func (g *Group) giveUpHolds() {
+	holds := g.anchoring.holds
+	for _, id := range slices.Sorted(maps.Keys(holds)) {
+		g.send(message{kind: msgAnchorState, to: id, index: holds[id].id, reject: true})
+	}
+	clear(holds)
 }

@@ -407,6 +407,7 @@ func (n *Node) waitFor(ticks int, busy func(*Group) bool) {
 		if !waiting {
 			return
 		}
+		n.flush(prompt)
 		time.Sleep(tick)
 	}
 }
