@@ -134,7 +134,7 @@ func backUp(ctx context.Context, client *apiclient.Client, path string, thin boo
 			"To keep them for longer, or before you shorten the retention, copy the archive beside the backup now.")
 	}
 	if lost > 0 {
-		return fmt.Errorf("%s has all but %d parts of rooms that the archive has lost; a cluster restored from it answers 503 for those", path, lost)
+		return fmt.Errorf("%s has all but %d parts of rooms that the archive has lost, or that a shorter retention has deleted meanwhile; a cluster restored from it answers 503 for those", path, lost)
 	}
 	return nil
 }

@@ -14,6 +14,6 @@ An independent test of the write path broke the link between two of four nodes, 
 
 A broken link also no longer makes the copies at its ends anchor themselves to the third, whose death [would then strand them](majority-stays-stranded.md).
 
-**Tests.** `TestADrainEndsBesideABrokenLink` and `TestMessagesGoRoundABrokenLinkThoughNoCallDoubtsIt`. On real processes the drain ends in 4 s. The rebuild ends 53 s after the death, and 54 s after it with all links whole.
+**Tests.** `TestADrainEndsBesideABrokenLink` and `TestMessagesGoRoundABrokenLinkThoughNoCallDoubtsIt`. On real processes the drain ends in 4 s. The rebuild ends 53 s after the death, and 54 s after it with all links whole. Among seven nodes with two broken links, they end in 2 s and 23 s.
 
 **Cost.** A parcel of messages takes one more read of a map. While a link is broken, the node in between carries the log for it. A node now also searches for a dead peer that it only sends messages to, at most every 8 s in the end. A node of 5.0.0 still sends directly, so a move that needs its broken link ends once it is upgraded.

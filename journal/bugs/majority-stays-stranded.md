@@ -10,7 +10,7 @@ An independent test of the write path paused node A for 70 s, and killed C as A 
 
 A holder that got SIGTERM took its holds with it in silence. It now releases its peers as the last step of its stop, once its own anchor is held. Dropping a hold is always safe, and 5.0.0 knows the message.
 
-`TestAHolderThatIsStoppedStrandsNobody` failed on all of 80 seeds without that. It goes on to roll B back beside C alone. On real processes, reports are taken again within 5 s. A stop takes 50 ms longer if the node holds an anchor.
+`TestAHolderThatIsStoppedStrandsNobody` failed on all of 80 seeds without that. It goes on to roll B back beside C alone. With it, that test and the random simulations pass 500 new seeds each. On real processes, reports are taken again within 5 s. A stop takes 50 ms longer if the node holds an anchor.
 
 [A broken link](broken-link-stops-rebuild.md) between A and B also led here, and no longer does.
 

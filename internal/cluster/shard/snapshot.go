@@ -13,7 +13,9 @@ func (s *Shard) Snapshot() (uint64, io.ReadCloser, error) { return s.sending(s.s
 
 // WholeSnapshot is Snapshot with the blocks that the archive holds.
 func (s *Shard) WholeSnapshot(ctx context.Context) (uint64, io.ReadCloser, error) {
-	index, stream, err := s.sending(s.store.WholeSnapshot(ctx, s.LogTime().Now))
+	_, retention, _ := s.KeptUnder()
+	outlived := func() int64 { return s.LogTime().Now - retention }
+	index, stream, err := s.sending(s.store.WholeSnapshot(ctx, s.LogTime().Now, outlived))
 	if errors.Is(err, errArchive) {
 		err = apierr.New(apierr.Unavailable, "the archive does not answer, so its reports cannot be copied; a thin backup (--thin) leaves them out")
 	}

@@ -44,10 +44,11 @@ func (c *Config) OpenArchive() (*history.Archive, error) {
 func (n *Node) tendArchive(ctx context.Context, host *membership.Host) {
 	archive, address := n.archive, n.server.Addr()
 	m, _ := host.Route().Map()
-	// A trial only reads. What it wrote would outlast it, and no erasure or retention would ever reach that.
-	if archive == nil || m.Lineage.Trial {
+	if archive == nil {
 		return
 	}
+	// What a trial wrote would outlast it, and no erasure or retention would ever reach that.
+	archive.ReadOnly = m.Lineage.Trial
 	archive.Predecessor, archive.Shards = m.Lineage.RestoredFrom.Cluster, uint32(len(m.Shards))
 	archive.BackedUp, archive.Origin, archive.SameLine = m.Lineage.RestoredFrom.Taken, m.Lineage.Inherited, placement.SameLine
 	archive.CallRoll(func(shard uint32) (uint32, []uint32) { return copiesOf(host, address, shard) })

@@ -50,6 +50,8 @@ type Archive struct {
 	SameLine func(a, b uint64) bool
 	// Shards is how many the cluster had when the node started, and so at least those of its backup. It may be 0 for unknown.
 	Shards uint32
+	// ReadOnly limits the rounds to looking whether the archive has the packs that the store needs.
+	ReadOnly bool
 	// Committed, if set, returns an index up to which a shard's log has all that it had committed before the call.
 	Committed func(ctx context.Context, shard uint32) (uint64, error)
 

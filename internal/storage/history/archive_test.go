@@ -44,6 +44,9 @@ type shelf struct {
 	now, quarter int64
 	predecessor  uint64
 	shards       uint32
+	readOnly     bool
+	// outlived is how far a backup's own retention has had blocks expire.
+	outlived int64
 	// committed, if set, is the replica that has all that the group has committed.
 	committed *replica
 }
@@ -141,7 +144,7 @@ func (r *replica) open() {
 	opt.Archive = history.NewArchive(r.shelf, keepLocal)
 	opt.Archive.CallRoll(r.copies)
 	opt.Archive.Origin, opt.Archive.SameLine = r.shelf.predecessor, func(a, b uint64) bool { return a == b }
-	opt.Archive.Shards = r.shelf.shards
+	opt.Archive.Shards, opt.Archive.ReadOnly = r.shelf.shards, r.shelf.readOnly
 	opt.Archive.Committed = func(context.Context, uint32) (uint64, error) {
 		if r.shelf.committed == nil {
 			return 0, errDown

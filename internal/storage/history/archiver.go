@@ -21,6 +21,8 @@ const (
 	renewWithin = 30 * time.Second
 	// surveyEvery, in ms, is how often the archive's list of packs is compared with the catalog's.
 	surveyEvery = 3_600_000
+	// readOnlyRoundEvery is short, as an operator awaits the first. The later ones make no request between surveys, unless the last has failed.
+	readOnlyRoundEvery = 2 * time.Second
 	// standInAfter periods with no new pack, a follower does the leader's work.
 	standInAfter = 3
 )
@@ -87,10 +89,22 @@ func (s *Store) NewArchiver(cluster uint64) *Archiver {
 func (a *Archive) period() time.Duration { return min(time.Hour, max(time.Second, a.keepLocal/4)) }
 
 // RoundEvery is how often to call Archiver.Round.
-func (a *Archive) RoundEvery() time.Duration { return min(time.Minute, a.period()/4) }
+func (a *Archive) RoundEvery() time.Duration {
+	if a.ReadOnly {
+		return min(readOnlyRoundEvery, a.period()/4)
+	}
+	return min(time.Minute, a.period()/4)
+}
 
 // Round does all that is due at a time of the log. What fails is tried again by the next round.
 func (a *Archiver) Round(ctx context.Context, now int64, leads bool) (ArchiveStatus, error) {
+	if a.store.archive.ReadOnly {
+		if a.status.Missing > 0 {
+			a.surveyed = 0 // their owner may only have let them expire before this store has
+		}
+		err := a.survey(ctx, now) // which deletes only where it leads
+		return a.status, err
+	}
 	a.owners.leads = leads
 	var sure bool
 	err := a.step(ctx, func(ctx context.Context) (err error) {

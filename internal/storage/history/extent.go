@@ -24,7 +24,7 @@ type pack struct {
 	linked int64
 	// spare says that its blocks came with a backup. It is known only to be erased and deleted, and may be gone.
 	spare bool
-	// lost says that the blocks which that backup lacks were damaged or missing, and not just erased or expired while it ran.
+	// lost says that the blocks which that backup lacks were damaged or missing, and not just erased or past its own retention.
 	lost bool
 }
 

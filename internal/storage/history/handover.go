@@ -11,8 +11,8 @@ import (
 	"example.com/freezeframe/internal/storage/objectstore"
 )
 
-// stoppedFor, in ms, is how long an owner must have been silent for HandOver to believe that it has stopped.
-const stoppedFor = 2 * renewEvery
+// stoppedFor, in ms, is how long ago an owner's claim must have run out for HandOver to believe that it has stopped.
+const stoppedFor = 20 * 60_000
 
 // HandOver makes heir the one cluster that may delete and overwrite the packs in a folder, for the shards below maxShards.
 // It returns how many shards have packs there, and changes nothing if their owner seems to run. It is safe to repeat.
@@ -23,12 +23,12 @@ func HandOver(ctx context.Context, objects objectstore.Store, folder, heir uint6
 	versions, owners := make([]string, maxShards), make([]uint64, maxShards)
 	for shard := range maxShards {
 		reads.Go(func() error {
-			owner, since, version, err := readOwner(ctx, objects, ownerKey(folder, shard))
+			owner, until, version, err := readOwner(ctx, objects, ownerKey(folder, shard))
 			if errors.Is(err, objectstore.ErrNotFound) {
 				return nil
-			} else if err == nil && owner != heir && now.UnixMilli() < since+stoppedFor {
-				return fmt.Errorf("cluster %016x owns these packs, and was running at %s, so nothing was changed; it must have been stopped for %d minutes",
-					owner, time.UnixMilli(since).UTC().Format(time.RFC3339), stoppedFor/60_000)
+			} else if err == nil && owner != heir && now.UnixMilli() < until+stoppedFor {
+				return fmt.Errorf("cluster %016x owns these packs, and was running in the last %d minutes or so, so nothing was changed; if it stays stopped, try again at %s",
+					owner, stoppedFor/60_000, time.UnixMilli(until+stoppedFor).UTC().Format(time.RFC3339))
 			}
 			versions[shard], owners[shard] = version, owner
 			return err

@@ -60,7 +60,7 @@ func TestAHandOverIsRefusedWhileAnyCopyOfTheOwnerRuns(t *testing.T) {
 			t.Fatalf("after %d minutes in which only a follower used the archive, it was handed over, or %v", minutes, err)
 		}
 	}
-	must(t, errors.Join(archive.pass(21, heir), archive.handOver(t, 2), archive.pass(1, heir), archive.handOver(t, 2)))
+	must(t, errors.Join(archive.pass(23, heir), archive.handOver(t, 2), archive.pass(1, heir), archive.handOver(t, 2)))
 	if err := archive.handOver(t, 3); err == nil || !strings.Contains(err.Error(), "was running") {
 		t.Errorf("once the command was repeated, taking the folder from its heir gives %v", err)
 	}
@@ -106,4 +106,26 @@ func TestAClusterThatWasRestoredTwiceErasesInBothFolders(t *testing.T) {
 		t.Errorf("with both, got %+v, %v, %v", status, err, failed)
 	}
 	expect(t, third.Store, want)
+}
+
+func TestAHandOverWaitsTwentyMinutesFromTheOldClustersLastRound(t *testing.T) {
+	for _, leads := range []bool{true, false} {
+		for minutes := range 16 {
+			archive := newShelf(t)
+			old := archive.replica(t)
+			fill(t, old.Store, empty(), 1)
+			must(t, archive.pass(2, old))
+			for range minutes {
+				archive.now += time.Minute.Milliseconds()
+				_, err := old.round(leads)
+				must(t, err)
+			}
+			archive.now += (20*time.Minute - time.Second).Milliseconds()
+			if archive.handOver(t, 2) == nil {
+				t.Errorf("it is allowed too soon after a cluster that ran for %d minutes, leading: %t", minutes, leads)
+			}
+			archive.now += (3*time.Minute + time.Second).Milliseconds()
+			must(t, archive.handOver(t, 2))
+		}
+	}
 }

@@ -16,9 +16,11 @@ import (
 
 const (
 	// renewEvery, in ms, is how often an owner shows that it runs.
-	renewEvery = 10 * 60_000
-	// followerRenewsAfter gives the leader time, as some stores are slow to settle between two writers. It is less than stoppedFor.
+	renewEvery = 2 * 60_000
+	// followerRenewsAfter gives the leader time, as some stores are slow to settle between two writers.
 	followerRenewsAfter = renewEvery * 3 / 2
+	// claimFor is how far ahead an owner dates its claim. No copy uses the folder after that time without renewing it.
+	claimFor = followerRenewsAfter
 	// gatherRounds is how long a shard's copies are given to find each other in the archive before that is a failure.
 	gatherRounds = 4
 )
@@ -119,7 +121,7 @@ func (o *owners) start(ctx context.Context, now int64, overdue, inherits bool) (
 			return false, err
 		}
 	}
-	err = o.store.archive.objects.Put(ctx, o.key(o.cluster), objectstore.Absent, ownerContent(o.cluster, now))
+	err = o.store.archive.objects.Put(ctx, o.key(o.cluster), objectstore.Absent, ownerContent(o.cluster, now+claimFor))
 	if errors.Is(err, objectstore.ErrConflict) {
 		return o.claim(ctx, o.cluster, now)
 	}
@@ -155,7 +157,7 @@ func (o *owners) claim(ctx context.Context, folder uint64, now int64) (owns bool
 		return false, nil
 	}
 	for renewed := false; ; renewed = true {
-		owner, since, version, err := readOwner(ctx, o.store.archive.objects, o.key(folder))
+		owner, until, version, err := readOwner(ctx, o.store.archive.objects, o.key(folder))
 		if errors.Is(err, objectstore.ErrNotFound) {
 			return false, fmt.Errorf("%s %w", o.key(folder), errNoOwner)
 		} else if err != nil {
@@ -166,7 +168,7 @@ func (o *owners) claim(ctx context.Context, folder uint64, now int64) (owns bool
 			o.foreign[folder] = true
 			return false, nil
 		}
-		age := now - since
+		age := now - (until - claimFor)
 		if due := owner != o.cluster || age >= renewEvery && o.leads || age >= followerRenewsAfter; !due || renewed {
 			return true, nil
 		}
@@ -187,7 +189,7 @@ func (o *owners) removed(ctx context.Context, folder uint64, now int64, failure 
 }
 
 func (o *owners) write(ctx context.Context, folder uint64, version string, now int64) error {
-	return writeOwner(ctx, o.store.archive.objects, o.key(folder), version, o.cluster, now)
+	return writeOwner(ctx, o.store.archive.objects, o.key(folder), version, o.cluster, now+claimFor)
 }
 
 // listFolder lists a folder's objects after a key. An empty mount point lacks the owner, so what this listing lacks is truly absent.
@@ -213,17 +215,17 @@ func (s *Store) confirmLost(ctx context.Context, folder, id uint64) error {
 }
 
 // readOwner returns the owner 0 for an object that is damaged.
-func readOwner(ctx context.Context, objects objectstore.Store, key string) (owner uint64, since int64, version string, err error) {
+func readOwner(ctx context.Context, objects objectstore.Store, key string) (owner uint64, until int64, version string, err error) {
 	info, body, err := objects.Get(ctx, key)
 	if err != nil {
 		return 0, 0, objectstore.Absent, err
 	}
 	defer body.Close()
 	text, err := io.ReadAll(body)
-	if _, damage := fmt.Sscanf(string(text), ownerFormat, &owner, &since); damage != nil {
-		owner, since = 0, 0
+	if _, damage := fmt.Sscanf(string(text), ownerFormat, &owner, &until); damage != nil {
+		owner, until = 0, 0
 	}
-	return owner, since, info.Version, err
+	return owner, until, info.Version, err
 }
 
 func ownerContent(owner uint64, at int64) objectstore.Content {
@@ -231,8 +233,8 @@ func ownerContent(owner uint64, at int64) objectstore.Content {
 	return objectstore.Content{Size: int64(len(text)), Body: strings.NewReader(text)}
 }
 
-func writeOwner(ctx context.Context, objects objectstore.Store, key, version string, owner uint64, since int64) error {
-	content := ownerContent(owner, since)
+func writeOwner(ctx context.Context, objects objectstore.Store, key, version string, owner uint64, until int64) error {
+	content := ownerContent(owner, until)
 	content.NeedsFolder = true
 	return objects.Put(ctx, key, version, content)
 }

@@ -22,7 +22,10 @@ const packReadings = 3
 
 // WholeSnapshot is Snapshot with the blocks that the archive holds, at a time of the log. Reading it fails with ErrArchive
 // if the archive does not answer. What the archive no longer has stays a reference, of which no part is ever served.
-func (s *Store) WholeSnapshot(ctx context.Context, now int64) (index uint64, stream io.ReadCloser, err error) {
+//
+// Lost counts that, unless it was erased, or ends by the time that outlived returns. That is how far the retention in the snapshot
+// would have had blocks expire by then, so a cluster that is restored from it does not miss them.
+func (s *Store) WholeSnapshot(ctx context.Context, now int64, outlived func() int64) (index uint64, stream io.ReadCloser, err error) {
 	if err := s.reachArchive(ctx); err != nil {
 		return 0, nil, err
 	}
@@ -30,7 +33,7 @@ func (s *Store) WholeSnapshot(ctx context.Context, now int64) (index uint64, str
 	if err != nil {
 		return 0, nil, fmt.Errorf("snapshot history: %w", err)
 	}
-	c := &carrier{frozen: v, live: s, now: now, partly: map[uint64]map[uint64]bool{}, lost: map[uint64]int{}}
+	c := &carrier{frozen: v, live: s, now: now, outlived: outlived, partly: map[uint64]map[uint64]bool{}, lost: map[uint64]int{}}
 	return v.Index(), streamOf(func(w *frameWriter) error { return errors.Join(c.stream(ctx, w), v.discard()) }), nil
 }
 
@@ -55,11 +58,12 @@ func (s *Store) reachArchive(ctx context.Context) error {
 // carrier writes a whole snapshot.
 type carrier struct {
 	frozen
-	live *Store
-	now  int64
+	live     *Store
+	now      int64
+	outlived func() int64
 	// partly has the lanes that were copied, of each pack that did not give them all.
 	partly map[uint64]map[uint64]bool
-	// lost counts, by pack, the extents that are lacking for damage, and not for an erasure or the retention.
+	// lost counts, by pack, the extents that are lacking, and not for an erasure or the snapshot's own retention.
 	lost map[uint64]int
 }
 
@@ -149,7 +153,11 @@ func (c *carrier) copyPack(ctx context.Context, w *frameWriter, id uint64, wante
 	switch lacking := wanted - len(copied) - len(blank); {
 	case len(copied) == wanted:
 		delete(c.partly, id)
-	case lacking == 0 || p.due <= c.live.expired.Load():
+	case lacking == 0:
+	case p.due <= c.live.expired.Load():
+		if shortened := p.due > c.outlived(); shortened {
+			c.lost[id] = lacking
+		}
 	case unread != nil:
 		return fmt.Errorf("%w: %w", ErrArchive, unread)
 	case p.cluster == c.packs.Load().home.cluster && c.now < p.due+c.live.archive.keepLocal.Milliseconds():
@@ -232,7 +240,7 @@ func (c *carrier) salvageAside(ctx context.Context, cluster, id uint64, keep fun
 	}
 }
 
-// Lost reads a snapshot, and returns how many parts of rooms it lacks because their packs were damaged or missing.
+// Lost reads a snapshot, and returns how many parts of rooms it lacks because their packs were damaged, missing, or deleted by a shorter retention.
 func Lost(stream io.Reader) (parts uint64, err error) {
 	frames := frameReader{in: stream}
 	if version, err := frames.version(); err != nil || version != wholeVersion {

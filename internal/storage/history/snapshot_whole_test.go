@@ -14,7 +14,7 @@ import (
 
 // backUp takes a whole snapshot. meanwhile runs between its cut and its first byte.
 func (r *replica) backUp(meanwhile func()) ([]byte, error) {
-	_, stream, err := r.WholeSnapshot(r.t.Context(), r.shelf.now)
+	_, stream, err := r.WholeSnapshot(r.t.Context(), r.shelf.now, func() int64 { return r.shelf.outlived })
 	if err != nil {
 		return nil, err
 	}
@@ -135,8 +135,12 @@ func TestABackupGivesNoPartOfWhatTheArchiveLacks(t *testing.T) {
 		lost      bool
 	}{
 		"expired": {func(t *testing.T, archive *shelf, old *replica, _ contents) {
+			archive.outlived = epoch
 			must(t, errors.Join(old.Expire(epoch), archive.pass(2, old)))
 		}, false},
+		"expired by a shorter retention": {func(t *testing.T, archive *shelf, old *replica, _ contents) {
+			must(t, errors.Join(old.Expire(epoch), archive.pass(2, old)))
+		}, true},
 		"erased": {func(t *testing.T, archive *shelf, old *replica, want contents) {
 			c := begin(old.Store, want)
 			c.drop(0)
