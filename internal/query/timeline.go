@@ -40,7 +40,7 @@ type visit struct {
 	// others returns the other rooms on the relays, so that a shared episode gets the blame that its tickets do.
 	others func(clock.Span) *others
 	// panelFrom is the service's.
-	panelFrom func() (audience int, ready bool)
+	panelFrom func() (audience int)
 }
 
 // gridOf fills in a view's defaults.
@@ -195,7 +195,7 @@ type sight struct {
 	room      foreseen
 	ctx       context.Context //nolint:containedctx // it is its visit's
 	others    func(clock.Span) *others
-	panelFrom func() (audience int, ready bool)
+	panelFrom func() (audience int)
 }
 
 // needs is what a sight must serve besides its crowd.
@@ -210,6 +210,8 @@ const (
 	withPanelsCounts
 	// withoutHeadcount leaves even a small room to the windows, as an incident does.
 	withoutHeadcount
+	// withStatus is for a page that can be final. Like a verdict, it is refused once the other rooms that it needs have expired.
+	withStatus
 )
 
 func (s *sight) thorough() bool { return s.needs&withEverybodysFault != 0 }
