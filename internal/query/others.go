@@ -179,6 +179,10 @@ func (o *others) totalsFor(accused relayvote.Want, rest beside) changedVotes {
 	}
 	totals.now = ofItsRooms(accused.Relay, accused.Seconds, totals.now, rooms.now)
 	totals.then = ofItsRooms(accused.Relay, accused.Seconds, totals.then, rooms.then)
+	if !rest(accused).Pooled {
+		totals.now = append(totals.now, relayvote.SizesOf(rooms.now, accused.Seconds))
+		totals.then = append(totals.then, relayvote.SizesOf(rooms.then, accused.Seconds))
+	}
 	return totals
 }
 

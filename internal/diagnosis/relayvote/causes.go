@@ -88,7 +88,14 @@ type trial struct {
 	witnesses []witness
 	// relays is the number of witnesses, and at least 1.
 	relays float64
+	fleet
 }
+
+// fleet has the chances that depend on what the accused relay's rooms are like.
+type fleet struct{ spillReach, hiddenFills, providerByRooms float64 }
+
+// anyFleet has them where that is not known.
+var anyFleet = fleet{spillReach, hiddenFills, providerByRooms}
 
 func trialOf(s *survey) *trial {
 	t := &trial{survey: s, accused: likelihoodsOf(s.own), relays: float64(max(1, len(s.others)))}
@@ -149,8 +156,9 @@ func (w weight) plus(o weight) weight {
 type causes struct{ relay, provider weight }
 
 // chanceOfProvider is the chance that the accused relay is well. Machines differ in its last bit, which matters about once in 10^15 controls.
-func (s *survey) chanceOfProvider() float64 {
-	t, c := trialOf(s), causes{noWeight, noWeight}
+func (t *trial) chanceOfProvider(in fleet) float64 {
+	t.fleet = in
+	c := causes{noWeight, noWeight}
 	t.addRelays(&c)
 	t.addLinks(&c)
 	t.addProviders(&c)
@@ -228,7 +236,7 @@ func (t *trial) spillLevels(failedToo func(*echo) bool) []float64 {
 			exposed += e[together].rooms
 		}
 	}
-	reach := spillReach * max(lost/max(1, exposed), shares[nobody+1])
+	reach := t.spillReach * max(lost/max(1, exposed), shares[nobody+1])
 	return chancesOfLevels(func(share float64) float64 {
 		// Beyond the reach it soon becomes rare, and more so if it takes most of a relay's rooms.
 		const mostRooms, seldom = 0.55, 0.1
@@ -263,10 +271,10 @@ func (t *trial) addProviders(c *causes) {
 	failedToo := duringProvider*t.accused.outright() + inPartDuringProvider*t.accused.inPart(aFew, relayByRooms)
 	for p := range patterns {
 		for level := nobody + 1; level < everybody; level++ {
-			chance := providerWeight * p.chance(providerByRooms) * levels[level]
+			chance := providerWeight * p.chance(t.providerByRooms) * levels[level]
 			even, filling := (1-fills)*t.accused.around(p, level), fills*t.accused.from(p, max(level, third))
 			if takesSenders := p == bothWays || p == byRooms; takesSenders {
-				filling *= hiddenFills
+				filling *= t.hiddenFills
 			}
 			for when, timed := range [timings]float64{1 - chanceStaggered - chanceUntimed, chanceStaggered, chanceUntimed} {
 				elsewhere := t.providerElsewhere(timing(when), p, level)

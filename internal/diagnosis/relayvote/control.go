@@ -120,27 +120,32 @@ func (t *Table) singlesOut(episode Seconds) bool {
 
 // Compare answers a question from the totals and pieces of the seconds that it Reads. The ticket's own room is among them.
 func Compare(q Question, reads Seconds, tallies []Tally) Control {
-	totals := AddUp(tallies, reads)
-	control := compareTotals(q, reads, totals)
+	totals, sizes := apartFromSizes(AddUp(tallies, reads))
+	control := compareTotals(q, reads, totals, sizes)
 	if q.Gathering.Empty() || control == Echoed || control == Engulfed {
 		return control
 	}
 	// Until their spared rooms report, the relays look worse than they are. So the control must hold whether those were spared or not.
 	filled, differs := WithGatherers(totals, q.recent())
-	if differs && compareTotals(q, reads, filled).OthersHit() != control.OthersHit() {
+	if differs && compareTotals(q, reads, filled, sizes).OthersHit() != control.OthersHit() {
 		return Echoed
 	}
 	return control
 }
 
-func compareTotals(q Question, reads Seconds, totals []Tally) Control {
+func compareTotals(q Question, reads Seconds, totals []Tally, sizes roomSizes) Control {
 	s := surveyOf(q.Relay, totals, reads, SecondsOver(q.Episode).Intersect(reads))
 	if s == nil {
 		return Confined
 	}
 	// Troubled clients report first, and what a relay spills over then looks like the few whom a provider has beside a relay that it fills.
 	tooSoon := !q.Gathering.Empty() && s.own.share() > 2*s.elsewhere(overlapping).share()
-	return s.control(s.chanceOfProvider(), tooSoon)
+	t := trialOf(s)
+	control := s.control(t.chanceOfProvider(anyFleet), tooSoon)
+	if control == Confined && t.sizesSuggestAProvider(sizes) {
+		return s.echoed()
+	}
+	return control
 }
 
 // control decides, given the chance of a provider.
@@ -328,6 +333,14 @@ func (s *survey) controlsTooSmall() bool {
 	onlyAFew := s.own.share() <= quarter && wholeOneIn*s.own.whole < s.own.troubled()
 	tooSmall := math.Round(rooms) < leastPooledRooms || onlyAFew && s.own.share()*rooms <= leastControlRooms
 	return s.own.singlesOut() && tooSmall
+}
+
+// echoed is the control when the trouble elsewhere may have the same cause.
+func (s *survey) echoed() Control {
+	if s.own.isOutright() {
+		return Engulfed
+	}
+	return Echoed
 }
 
 // doubt is the control when neither cause is sure. It says which trace of a provider there is, and without any the relay is not doubted.

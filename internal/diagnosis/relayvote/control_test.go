@@ -135,7 +135,7 @@ func TestAnyTotalsGiveAChance(t *testing.T) {
 		first := rng.Int64N(reads.Next)
 		episode := Seconds{First: first, Next: first + 1 + rng.Int64N(reads.Next-first)}
 		if s := surveyOf("r0", totals, reads, episode); s != nil {
-			if chance := s.chanceOfProvider(); math.IsNaN(chance) || chance < 0 || chance > 1 {
+			if chance := trialOf(s).chanceOfProvider(anyFleet); math.IsNaN(chance) || chance < 0 || chance > 1 {
 				t.Fatalf("the chance is %v in the seconds %v of %v", chance, episode, totals)
 			}
 		}
