@@ -168,6 +168,8 @@ func (v *viewing) excusePauses(from *Sender) {
 		// With a picture gone too that was being sent, it is an outage, and the silence dates it.
 		case b.lostMs == 0 && b.booked == 0, b.Dark() && (b.picture == pictureDark && unpictured.Overlap(b.span) == 0 || outOfTouch(b.report) || !mayDropAll):
 			continue
+		case b.caughtUp():
+			continue
 		case books:
 			pauseMs = paused.most(b.span)
 		case b.picture == pictureFine && b.Loss() == symptom.Fine && paused.most(b.span) > 0:
@@ -182,6 +184,12 @@ func (v *viewing) excusePauses(from *Sender) {
 			}
 		}
 	}
+}
+
+// caughtUp reports whether clearly more packets of speech came than a report's time holds. They had waited somewhere, and no pause explains that.
+func (b *sample) caughtUp() bool {
+	const burstPercent = 125
+	return 100*rate(b.Packets, b.Dur) >= burstPercent*max(b.usual.packets, 1000*symptom.OrdinaryAudioPPS)
 }
 
 // unpictured returns the time of the sender's reports that have no picture on that made frames. The sender may be nil.

@@ -88,14 +88,14 @@ type trial struct {
 	witnesses []witness
 	// relays is the number of witnesses, and at least 1.
 	relays float64
-	fleet
+	priors
 }
 
-// fleet has the chances that depend on what the accused relay's rooms are like.
-type fleet struct{ spillReach, hiddenFills, providerByRooms float64 }
+// priors has the chances that depend on what the accused relay's rooms are like.
+type priors struct{ spillReach, hiddenFills, providerByRooms float64 }
 
 // anyFleet has them where that is not known.
-var anyFleet = fleet{spillReach, hiddenFills, providerByRooms}
+var anyFleet = priors{spillReach, hiddenFills, providerByRooms}
 
 func trialOf(s *survey) *trial {
 	t := &trial{survey: s, accused: likelihoodsOf(s.own), relays: float64(max(1, len(s.others)))}
@@ -156,8 +156,8 @@ func (w weight) plus(o weight) weight {
 type causes struct{ relay, provider weight }
 
 // chanceOfProvider is the chance that the accused relay is well. Machines differ in its last bit, which matters about once in 10^15 controls.
-func (t *trial) chanceOfProvider(in fleet) float64 {
-	t.fleet = in
+func (t *trial) chanceOfProvider(in priors) float64 {
+	t.priors = in
 	c := causes{noWeight, noWeight}
 	t.addRelays(&c)
 	t.addLinks(&c)

@@ -53,7 +53,8 @@ func inwardAround(rooms []Tally, reads Seconds, second int64) *Chronic {
 	bouts := BoutsOf(whole)
 	return worstAround(reads, second, func(stretch Seconds) *Chronic {
 		c := bouts.in(stretch)
-		if several := c.RoomsHit > 1 && stat.Percent(c.RoomsHit, c.Rooms) >= inwardRoomsPercent; !several || c.Bouts <= c.RoomsHit {
+		// Many rooms have one bout of their own at some time. A relay's come again.
+		if several := c.RoomsHit > 1 && stat.Percent(c.RoomsHit, c.Rooms) >= inwardRoomsPercent; !several || 2*c.Bouts < 3*c.RoomsHit {
 			return nil
 		}
 		c.Inward, c.throughout = true, bouts.restlessThroughout(stretch)

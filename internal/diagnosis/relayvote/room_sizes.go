@@ -42,25 +42,23 @@ func apartFromSizes(totals []Tally) ([]Tally, roomSizes) {
 	return slices.Delete(totals, at, at+1), sizes
 }
 
-// fleet returns the chances that fit rooms of these sizes. journal/room-sizes.md has what each figure is worth.
-func (r roomSizes) fleet() fleet {
+// priors returns the chances that fit rooms of these sizes. journal/room-sizes.md has what each figure is worth.
+func (r roomSizes) priors() priors {
 	const (
 		// With no small rooms to go by, usualSpanning of them span relays. That weighs as much as usualRooms which are seen.
 		usualSpanning, usualRooms = 0.3, 2
-		// Not every room that spans relays has a sender on this one.
-		sendingHere = 0.6
 		// Among nothing but calls, a provider takes whole rooms with byRoomsInCalls, as a relay does.
 		byRoomsInCalls = relayByRooms
 	)
 	small := float64(r[ofOne] + r[ofTwo])
 	spanning := (float64(r[ofOne]) + usualSpanning*usualRooms) / (small + usualRooms)
 	calls := small / float64(Counts(r).Total())
-	return fleet{spillReach: sendingHere * spanning, hiddenFills: 1, providerByRooms: providerByRooms + byRoomsInCalls*calls*calls}
+	return priors{spillReach: spanning, hiddenFills: 1, providerByRooms: providerByRooms + byRoomsInCalls*calls*calls}
 }
 
 // sizesSuggestAProvider reports whether a provider is the likelier cause in rooms of these sizes. That takes somebody elsewhere who kept step.
 func (t *trial) sizesSuggestAProvider(sizes roomSizes) bool {
-	const evenChance = 0.5
+	const likelierChance = 0.55
 	telling := Counts(sizes).Total() > byChanceRooms && t.elsewhere(staggered).troubled() >= 1
-	return telling && t.chanceOfProvider(sizes.fleet()) > evenChance
+	return telling && t.chanceOfProvider(sizes.priors()) > likelierChance
 }

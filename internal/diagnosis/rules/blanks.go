@@ -5,12 +5,16 @@ import "strings"
 // blanks has words in braces, each followed by what goes in its place. A strings.Replacer takes longer to make than a verdict's sentences do.
 type blanks []string
 
-// fill makes one pass over a text, so braces in a name stay as they are.
+// fill makes one pass over a text, so braces in a name stay as they are. A relay that has no name is "a relay".
 func (b blanks) fill(text string) string {
 	var filled strings.Builder
 	for at := strings.IndexByte(text, '{'); at >= 0; at = strings.IndexByte(text, '{') {
 		blank, words := b.at(text[at:])
-		filled.WriteString(text[:at])
+		before := text[:at]
+		if unnamed, isRelay := strings.CutSuffix(before, "relay "); isRelay && words == "" {
+			before = unnamed + "a relay"
+		}
+		filled.WriteString(before)
 		filled.WriteString(words)
 		text = text[at+len(blank):]
 	}

@@ -8,3 +8,9 @@ func TestBracesInANameStayAsTheyAre(t *testing.T) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
+
+func TestARelayWithNoNameLeavesNoHole(t *testing.T) {
+	if got, want := (blanks{"{here}", ""}).fill("either relay {here} or Bo"), "either a relay or Bo"; got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}

@@ -30,7 +30,7 @@ func (q *evaluation) explain(v *verdict.Verdict, f *finding) {
 			why = "{viewer}'s reports on the rest are missing"
 		}
 		c.advice += " {viewer}'s reports for " + seconds(ms) + " of the span are not in, and could hold a worse episode."
-		part := "the " + seconds(q.Span.Length()-ms)
+		part := seconds(q.Span.Length() - ms)
 		if missing[0].To == q.Span.To {
 			part = "the first " + seconds(missing[0].From-q.Span.From)
 		}
@@ -149,11 +149,16 @@ func (q *evaluation) wordsFor(f *finding, affected, compared int) blanks {
 			suspects = slices.Delete(suspects, i, i+1)
 		}
 	}
-	var rooms relayvote.Result
+	var rooms relayvote.Finding
 	if cited := f.otherRooms(); cited != nil {
-		rooms = cited.Result
+		rooms = *cited
 	}
 	otherRooms := func(n int) string { return number(n) + " of " + number(rooms.Rooms) + " other rooms" }
+	roomsHit := otherRooms(rooms.RoomsHit)
+	if some := max(rooms.Alike, rooms.InStep); f.rule == ruleRelayRooms && rooms.Standing != relayvote.Failed && some > rooms.RoomsHit {
+		// The relay is convicted by people who were too few to turn their rooms' votes.
+		roomsHit = "people in " + otherRooms(some)
+	}
 	source := "camera"
 	if t.sender.SourceFailed[report.Audio] {
 		source = "microphone"
@@ -161,7 +166,7 @@ func (q *evaluation) wordsFor(f *finding, affected, compared int) blanks {
 		source = "screen capture"
 	}
 	return blanks{
-		"{rooms hit}", otherRooms(rooms.RoomsHit), "{rooms spared}", otherRooms(rooms.Rooms - rooms.RoomsHit), "{source}", source,
+		"{rooms hit}", roomsHit, "{rooms spared}", otherRooms(rooms.Rooms - rooms.RoomsHit), "{source}", source,
 		"{Sender}", title, "{sender}", sender, "{presenter}", presenter, "{whose}", whose, "{media}", f.media(),
 		"{Viewer}", q.name(), "{viewer}", q.name(), "{cause}", string(f.Cause), "{suspects}", strings.Join(suspects, " or "),
 		"{relay}", f.Culprit, "{here}", t.Link.Relay, "{home}", cmp.Or(t.sender.Relay, "unknown"),

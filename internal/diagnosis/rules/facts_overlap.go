@@ -9,6 +9,7 @@ import (
 	"example.com/freezeframe/internal/diagnosis/symptom"
 	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/report"
 )
 
 // Facts about two faults in the same seconds. The room sees them as one episode, with the marks of both.
@@ -138,6 +139,19 @@ func peersLostTouch(f *facts) bool {
 func allPeersCutOff(f *facts) bool {
 	peers := f.peerLinks(f.sender.Relay)
 	return len(peers) > 0 && !slices.ContainsFunc(peers, func(p episode.PeerLink) bool { return answered(p.Answers) || p.Due < 1000*tellingAnswers })
+}
+
+// allConnectionsWereDown: the sender says so, and so do several others on the relay and all that were sampled. That shows an outage
+// even where the episode holds only its end, as the audience was not taking the sender in before.
+func allConnectionsWereDown(f *facts) bool {
+	down := func(r account.Placed) bool {
+		return r.Connection >= report.Disconnected && r.Interval().Overlaps(f.Span)
+	}
+	if !sendersRelayNamed(f) || f.sender.Session == nil || !slices.ContainsFunc(f.search.Senders[f.From].SessionAt(f.Span).Reports, down) {
+		return false
+	}
+	peers := f.peerLinks(f.sender.Relay)
+	return len(peers) > 1 && !slices.ContainsFunc(peers, func(p episode.PeerLink) bool { return !slices.ContainsFunc(p.Reports(), down) })
 }
 
 var ruleNobodyAnswered = rule{

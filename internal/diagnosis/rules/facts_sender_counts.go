@@ -100,7 +100,9 @@ func (f *facts) wholeAndTroubled() (whole, troubled int) {
 // senderLostOnlyBursts: it lost much of its picture and none of its speech, and had no queue.
 // A shallow buffer does that, which may be the relay's or one on the uplink.
 func senderLostOnlyBursts(f *facts) bool {
-	return senderLostPackets(f) && lostOnlyBursts(&f.sender) || burstsLeftATrace(f)
+	// Some browsers book no speech as lost in an outage, so it counts as spared only if some of it came.
+	speechCame := !f.Speech || !f.Dark[report.Audio]
+	return senderLostPackets(f) && lostOnlyBursts(&f.sender) && speechCame || burstsLeftATrace(f)
 }
 
 // burstsLeftATrace: the same by a faint count. A count of lost speech can come late, so the viewers must have got the speech too.

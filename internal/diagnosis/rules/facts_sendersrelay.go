@@ -138,6 +138,10 @@ func sendersRelayFailedItsViewers(f *facts) bool {
 		if elsewhere.cleared() {
 			here.hit += f.silent(from, on(f.sender.Relay))
 		}
+		if senderFailedBothWays(f) && f.servedOn(f.sender.Relay) >= episode.Several {
+			// A sender whose own line failed both ways lost everybody, and so is no witness against a relay that served the others.
+			here.hit -= f.count(from, by(f.From)).hit
+		}
 		return here.hit > 1 && f.whole(f, here) && (elsewhere.cleared() || !elsewhere.any() && f.cleanAccount(from))
 	})
 }

@@ -235,7 +235,10 @@ func queueIsTheViewers(f *facts) bool {
 	earlier := blamesSendersRelay(f) && senderOnOtherRelay(f)
 	switch {
 	case blamesUplink(f):
-		return viewersQueueStood(f) && !senderQueued(f) && (f.Outage && !capShows(f) || f.Lossy && senderClean(f))
+		stood := viewersQueueStood(f) && !senderQueued(f) && (f.Outage && !capShows(f) || f.Lossy && senderClean(f))
+		// A little loss is common on any uplink. With no other witness, it does not outweigh a queue that only the viewer waited in.
+		onlyStrayLoss := !severalHit(f) && senderUndelayed(f) && senderLostPackets(f) && f.sender.LossPercent < strayLossPercent
+		return stood || onlyStrayLoss
 	case !viewerKeptWaiting(f):
 		return false
 	case restsOnOtherRooms(f) && blamesViewersRelay(f) && blamedRelayFailedSomePeople(f) && (hasPeers(f) || blamedRelayFailedInPart(f)):

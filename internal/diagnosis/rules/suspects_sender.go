@@ -93,7 +93,7 @@ var sendersRelaySuspect = suspect{part: sendersRelay, marks: []mark{
 		allOf(not(senderClean), not(senderBackedOff), anyOf(justBegun, allOf(heldNotLost, not(senderQueued))))))},
 	{"loss-may-be-mirrored", ruleMirrored, uplink, seen(lossMayBeMirrored, not(speechOnly))},
 	{"its-viewers-lost-touch", ruleSenderApart, uplink, seen(outage, not(sendersRelayServedOthers), not(otherRoomsClearSendersRelay), peersLostTouch)},
-	{"nobody-was-answered", ruleNobodyAnswered, uplink, seen(outage, senderUnanswered, not(sendersRelayServedOthers), allPeersCutOff)},
+	{"nobody-was-answered", ruleNobodyAnswered, uplink, seen(not(sendersRelayServedOthers), anyOf(allOf(outage, senderUnanswered, allPeersCutOff), allConnectionsWereDown))},
 	{"dropped-only-bursts", ruleBursts, uplink, seen(senderLostOnlyBursts, anyOf(neighbourLostOnlyBursts, sendersRelaysRoomsSuffered))},
 	{"picture-lost-on-the-way-in", ruleSenderTroubled, downlink, seen(bothEndsLostOnlyPicture)},
 	{"bursts-lost-on-the-way-in", ruleSenderTroubled, localRelay | downlink | audienceLinks, seen(blamesBeyondLostBursts, sendersRelayNamed)},

@@ -178,7 +178,7 @@ var (
 	}
 	ruleTwinUplink = rule{
 		name:     "uplink-or-relay",
-		sentence: "Inconclusive: either {suspects}, and no viewer's own link, because {audience} lost {sender}'s {media} between the two, and nothing shows whether the relay was working.",
+		sentence: "Inconclusive: either {suspects}, because {audience} lost {sender}'s {media}, and nothing shows whether the sender's relay was working.",
 		missing:  ruleUplinkOrRelay.missing,
 	}
 	ruleQueueOrRelay = rule{
