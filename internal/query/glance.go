@@ -55,9 +55,11 @@ func (d *Service) glance(ctx context.Context, room string, q *scan.Question, spa
 		return nil, nil, err
 	}
 	glance := &Glance{Watermark: answer.Watermark}
-	if min(answer.Saved.Lanes, answer.Stamps.Lanes) >= answer.Lanes-answer.Resting {
+	if answer.Saved.Lanes >= answer.Lanes-answer.Resting {
+		glance.Stamps = make([]uint64, len(answer.Saved.Reports))
+		copy(glance.Stamps, answer.Stamps) // A lane of release 5.0.0 gives only its count.
 		for i, reports := range answer.Saved.Reports {
-			glance.Stamps = append(glance.Stamps, answer.Stamps.Sums[i]+uint64(reports))
+			glance.Stamps[i] += uint64(reports)
 		}
 	}
 	return glance, answer, nil
