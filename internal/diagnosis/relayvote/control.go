@@ -143,7 +143,7 @@ func compareTotals(q Question, reads Seconds, totals []Tally, sizes roomSizes) C
 	t := trialOf(s)
 	control := s.control(t.chanceOfProvider(anyFleet), tooSoon)
 	if control == Confined && t.sizesSuggestAProvider(sizes) {
-		return s.echoed()
+		return Echoed
 	}
 	return control
 }
@@ -333,14 +333,6 @@ func (s *survey) controlsTooSmall() bool {
 	onlyAFew := s.own.share() <= quarter && wholeOneIn*s.own.whole < s.own.troubled()
 	tooSmall := math.Round(rooms) < leastPooledRooms || onlyAFew && s.own.share()*rooms <= leastControlRooms
 	return s.own.singlesOut() && tooSmall
-}
-
-// echoed is the control when the trouble elsewhere may have the same cause.
-func (s *survey) echoed() Control {
-	if s.own.isOutright() {
-		return Engulfed
-	}
-	return Echoed
 }
 
 // doubt is the control when neither cause is sure. It says which trace of a provider there is, and without any the relay is not doubted.

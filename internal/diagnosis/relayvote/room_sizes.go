@@ -56,9 +56,10 @@ func (r roomSizes) priors() priors {
 	return priors{spillReach: spanning, hiddenFills: 1, providerByRooms: providerByRooms + byRoomsInCalls*calls*calls}
 }
 
-// sizesSuggestAProvider reports whether a provider is the likelier cause in rooms of these sizes. That takes somebody elsewhere who kept step.
+// sizesSuggestAProvider reports whether a provider is the likelier cause in rooms of these sizes.
+// That takes a relay that spared some of its people, and somebody elsewhere who kept step.
 func (t *trial) sizesSuggestAProvider(sizes roomSizes) bool {
 	const likelierChance = 0.55
-	telling := Counts(sizes).Total() > byChanceRooms && t.elsewhere(staggered).troubled() >= 1
+	telling := Counts(sizes).Total() > byChanceRooms && !t.own.isOutright() && t.elsewhere(staggered).troubled() >= 1
 	return telling && t.chanceOfProvider(sizes.priors()) > likelierChance
 }
