@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.com/freezeframe/internal/ingest/ingesttest"
+	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/report"
 )
 
@@ -65,5 +66,29 @@ func TestWakingTimeThatNoReportCoversIsGivenUp(t *testing.T) {
 				t.Errorf("dropped %v, told the server %v, and saved %+v", dropped, told, saved)
 			}
 		})
+	}
+}
+
+func TestAnAppWhoseReportsAreOftenRefusedStaysWithinTheLimitOfHoles(t *testing.T) {
+	if knownbug.Expect(t, "past the session's limit") {
+		return
+	}
+	// The cluster counts each hole twice: as a break between two runs, and as a range that was given up.
+	const mostHoles = 4096 / 2
+	var shards ingesttest.Shards
+	url, _ := serve(t, &shards, nil)
+	var ms atomic.Int64
+	holes := 0
+	c, err := start(Options{URLs: []string{url}, Token: token, OnDrop: func(report.SeqRange) { holes++ }}, func() instant { now := ms.Load(); return instant{epoch + now, now} })
+	check(t, err)
+	for range mostHoles + 1 {
+		for _, from := range []string{"", "u-1"} {
+			ms.Add(1000)
+			_ = c.Report(report.Report{Received: []report.Received{{Track: "cam", From: from, Kind: report.Video}}})
+		}
+	}
+	check(t, c.Close(t.Context()))
+	if holes > mostHoles {
+		t.Errorf("the client made %d holes, which is past the session's limit", holes)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"example.com/freezeframe/internal/cluster/shard/incidentstore"
 	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/lib/bubble"
+	"example.com/freezeframe/internal/lib/knownbug"
 )
 
 var errRefused = errors.New("refused")
@@ -108,6 +109,29 @@ func TestAPauseHoldsBackAllPosts(t *testing.T) {
 	if early := slices.IndexFunc(posted, func(at time.Duration) bool { return at >= 10*time.Minute }); early != postsAtOnce || len(delivered) != 40 {
 		t.Errorf("%d posts came before the pause was over, and %d were delivered", early, len(delivered))
 	}
+}
+
+func TestAPauseOutlastsTheMonitorThatWasAskedForIt(t *testing.T) {
+	if knownbug.Expect(t, "posts in the pause") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		posts := 0
+		config := Config{Deliver: func(context.Context, *incident.Event, func() bool) error {
+			posts++
+			return &ThrottledError{Cause: errRefused, Pause: time.Hour}
+		}}
+		pulse := &shard.Pulse{Events: []incidentstore.PendingEvent{{Key: []byte("1"), Event: incident.Event{ID: "1"}}}}
+		for range 2 {
+			c := newCourier(&monitor{Config: config})
+			c.step(t.Context(), time.Now(), []*shard.Pulse{pulse}, make([]command.Review, 1))
+			c.running.Wait()
+			time.Sleep(time.Minute)
+		}
+		if posts > 1 {
+			t.Errorf("the next monitor made %d posts in the pause", posts-1)
+		}
+	})
 }
 
 func TestAQuickReceiverGetsABacklogInOneRound(t *testing.T) {

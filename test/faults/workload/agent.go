@@ -66,6 +66,9 @@ func (w *Workload) allWitnesses(ctx context.Context, node string, r *room, q rec
 
 func (w *Workload) verdict(ctx context.Context, e *record.Event, path string) *record.Event {
 	w.call(ctx, e, ticketPatience+time.Duration(e.Wait)*time.Millisecond, w.AgentKey, path, nil, func(text []byte) (err error) {
+		if e.Text != "" {
+			text = retoldInUTC(text, e.Question)
+		}
 		e.View, err = record.ReadView(text)
 		if err == nil {
 			e.Verdict, err = record.ReadVerdict(text)
@@ -123,14 +126,23 @@ func (w *Workload) recall(ctx context.Context, node string, r *room, id string) 
 	return w.note(e)
 }
 
+var tokyo = time.FixedZone("JST", 9*3600)
+
+// retoldInUTC has the answer to a free text name its span as the answer to the exact question does, so that the two can be compared word for word.
+func retoldInUTC(answer []byte, q record.Question) []byte {
+	words := func(zone *time.Location) []byte {
+		return fmt.Appendf(nil, "We looked at %s to %s.", time.UnixMilli(q.From).In(zone).Format("Mon 2 Jan 15:04"), time.UnixMilli(q.To).In(zone).Format("15:04 MST"))
+	}
+	return bytes.ReplaceAll(answer, words(tokyo), words(time.UTC))
+}
+
 // freeText asks by name about a time at which the seat was in the room.
 func (w *Workload) freeText(ctx context.Context, node string, r *room, seat int, at int64) *record.Event {
 	const minute = 60_000
-	tokyo := time.FixedZone("Asia/Tokyo", 9*3600)
 	e := r.event(record.Ticket, node)
 	e.Text = fmt.Sprintf("%s, room %s, around %s", name(seat), r.id, time.UnixMilli(at).In(tokyo).Format("15:04"))
 	e.Question = record.Question{Room: r.id, Participant: participant(seat), From: (at/minute - 2) * minute, To: (at/minute + 3) * minute}
-	return w.verdict(ctx, e, "/v1/verdict?"+url.Values{"q": {e.Text}, "tz": {tokyo.String()}}.Encode())
+	return w.verdict(ctx, e, "/v1/verdict?"+url.Values{"q": {e.Text}, "tz": {"Asia/Tokyo"}}.Encode())
 }
 
 // timeline widens the span to whole steps itself, so that the record says what was shown.
