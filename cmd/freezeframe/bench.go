@@ -266,7 +266,7 @@ func (b *benchFlags) findTarget() error {
 		if err != nil {
 			return err
 		}
-		t.BackendKey, t.AgentKey, t.OperatorKey = keys.Secret(auth.Backend), keys.Secret(auth.Agent), keys.Secret(auth.Operator)
+		t.BackendKey, t.AgentKey, t.OperatorKey = keys.CommonSecret(auth.Backend), keys.CommonSecret(auth.Agent), keys.CommonSecret(auth.Operator)
 	}
 	return nil
 }

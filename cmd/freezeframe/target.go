@@ -115,7 +115,7 @@ func (t *target) remoteClient() (*apiclient.Client, error) {
 		if err != nil {
 			return nil, err
 		}
-		config.BackendKey, config.AgentKey, config.OperatorKey = file.Secret(auth.Backend), file.Secret(auth.Agent), file.Secret(auth.Operator)
+		config.BackendKey, config.AgentKey, config.OperatorKey = file.CommonSecret(auth.Backend), file.CommonSecret(auth.Agent), file.CommonSecret(auth.Operator)
 	}
 	var err error
 	config.TLS, err = apiclient.Trust(t.ca)

@@ -29,17 +29,27 @@ func KeepHugePages(ctx context.Context) {
 	if err != nil || !strings.Contains(string(mode), "[madvise]") || strings.Contains(os.Getenv("GODEBUG"), "disablethp=1") {
 		return
 	}
-	mapped := []metrics.Sample{{Name: "/memory/classes/total:bytes"}}
+	keepHuge(ctx, time.Tick(hugeEvery))
+}
+
+// keepHuge looks at the heap at each tick, until ctx ends or the heap nears the memory limit.
+func keepHuge(ctx context.Context, tick <-chan time.Time) {
+	mapped := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/gc/gomemlimit:bytes"}}
 	// small is the part of the heap that was in use before it had the advice.
 	var advised, small span
 	var allowed time.Duration
-	for tick, size := time.Tick(hugeEvery), uint64(hugeFrom); ; {
+	for size := uint64(hugeFrom); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-tick:
 		}
 		metrics.Read(mapped)
+		// Linux fills the holes again that Go has given back in advised memory, and Go's limit does not count them.
+		if nearsLimit := mapped[0].Value.Uint64() > mapped[1].Value.Uint64()/4*3; nearsLimit {
+			advise(advised, unix.MADV_NOHUGEPAGE)
+			return
+		}
 		if mapped[0].Value.Uint64() > size {
 			size = mapped[0].Value.Uint64()
 			maps, _ := os.ReadFile("/proc/self/maps")                                 // without it there is no heap to find

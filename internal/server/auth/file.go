@@ -36,6 +36,8 @@ var Roles = []Role{Backend, Agent, Operator, Monitor, Signing, Cluster}
 
 const (
 	fileVersion = 1
+	// firstName is that of the keys that a file is made with.
+	firstName = "first"
 	// minSecretBytes keeps out keys that someone made up on the spot.
 	minSecretBytes = 24
 	// SigningDelay is the time that an operator has to copy a new signing key to every process before it signs.
@@ -62,7 +64,7 @@ type File struct {
 func NewFile(now time.Time) *File {
 	f := &File{Version: fileVersion}
 	for _, role := range Roles {
-		f.Add(role, "first", now)
+		f.Add(role, firstName, now)
 	}
 	return f
 }
@@ -77,8 +79,12 @@ func (f *File) Add(role Role, name string, now time.Time) Key {
 	return key
 }
 
+func (f *File) index(role Role, name string) int {
+	return slices.IndexFunc(f.Keys, func(k Key) bool { return k.Role == role && k.Name == name })
+}
+
 func (f *File) take(role Role, name string) (Key, error) {
-	i := slices.IndexFunc(f.Keys, func(k Key) bool { return k.Role == role && k.Name == name })
+	i := f.index(role, name)
 	if i < 0 {
 		return Key{}, fmt.Errorf("there is no %s key named %q", role, name)
 	}
@@ -121,6 +127,15 @@ func (f *File) Secret(role Role) string {
 		}
 	}
 	return newest.Secret
+}
+
+// CommonSecret returns the secret that a command presents if it has the whole file. That is the role's first key while there is one,
+// since a later key may be one person's own, and the audit log would name them.
+func (f *File) CommonSecret(role Role) string {
+	if i := f.index(role, firstName); i >= 0 {
+		return f.Keys[i].Secret
+	}
+	return f.Secret(role)
 }
 
 func (f *File) validate() error {

@@ -17,3 +17,15 @@ func TestTheNewClusterKeyStaysTheNewestOncePromoted(t *testing.T) {
 		t.Error("the newest cluster key is the one that is about to be removed")
 	}
 }
+
+func TestACommandDoesNotPresentAKeyThatWasAddedForOnePerson(t *testing.T) {
+	file := NewFile(time.Now())
+	first := file.Secret(Agent)
+	own := file.Add(Agent, "kim", time.Now())
+	if file.CommonSecret(Agent) != first {
+		t.Error("a command would be logged as kim")
+	}
+	if err := file.Remove(Agent, firstName); err != nil || file.CommonSecret(Agent) != own.Secret {
+		t.Errorf("after a rotation, a command has no key: %v", err)
+	}
+}

@@ -134,7 +134,7 @@ func (c *Config) plan(held *ports) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Manifest{BackendKey: keys.Secret(auth.Backend), AgentKey: keys.Secret(auth.Agent), OperatorKey: keys.Secret(auth.Operator)}
+	m := &Manifest{BackendKey: keys.CommonSecret(auth.Backend), AgentKey: keys.CommonSecret(auth.Agent), OperatorKey: keys.CommonSecret(auth.Operator)}
 	for _, flag := range c.NodeFlags {
 		if address, found := strings.CutPrefix(flag, "--webhook="); found {
 			m.WebhookSecret = webhook.Secret(keys.Secret(auth.Cluster), address)

@@ -5,6 +5,7 @@ import { createHash } from "node:crypto";
 import { once } from "node:events";
 import { type RequestListener, createServer } from "node:http";
 import type { AddressInfo } from "node:net";
+import { text } from "node:stream/consumers";
 import { type TestContext, test } from "node:test";
 import {
   JoinResponse,
@@ -26,6 +27,8 @@ setLogLevel("silent");
 
 const PAGE = "livekit.md";
 const ROOM = "7731";
+/** Its server has crashed, and that must not keep the backend from the other rooms. */
+const DEAD_ROOM = "on-a-dead-server";
 /** A trial takes the global one away. */
 const { fetch } = globalThis;
 const [LIVEKIT_KEY, LIVEKIT_SECRET] = ["key", "the secret of the stand-in for LiveKit"];
@@ -52,9 +55,9 @@ async function startLiveKit(t: TestContext) {
     const serverInfo = { version: "1.13.11", nodeId: "ND_first" };
     return new JoinResponse({ participant, otherParticipants, serverInfo });
   });
-  const api = createServer((request, response) => {
+  const serve: RequestListener = (request, response) => {
     const answer = {
-      "/twirp/livekit.RoomService/ListRooms": new ListRoomsResponse({ rooms: [{ name: ROOM }] }),
+      "/twirp/livekit.RoomService/ListRooms": new ListRoomsResponse({ rooms: [{ name: DEAD_ROOM }, { name: ROOM }] }),
       "/twirp/livekit.RoomService/ListParticipants": new ListParticipantsResponse({
         participants: [...present.values()],
       }),
@@ -62,6 +65,12 @@ async function startLiveKit(t: TestContext) {
     response.statusCode = answer ? 200 : 404;
     response.setHeader("Content-Type", "application/json").setHeader("Connection", "close");
     response.end(answer?.toJsonString());
+  };
+  const api = createServer((request, response) => {
+    void text(request).then((body) => {
+      if (body.includes(DEAD_ROOM)) response.writeHead(503, { Connection: "close" }).end();
+      else serve(request, response);
+    });
   });
   await once(api.listen(0, "127.0.0.1"), "listening");
   t.after(() => api.close());
@@ -192,5 +201,8 @@ for (const [name, answer] of Object.entries<RequestListener>({
     const tokens = (await join(ROOM, { id: "u-anna", name: "Anna", role: "viewer" })) as Record<string, unknown>;
     assert.deepEqual([typeof tokens.livekit, tokens.freezeframe], ["string", undefined]);
     assert.match(String(error.mock.calls[0]?.arguments[0]), /aborted/);
+    // With the session among her attributes, the backend would later send a left_at that revises final verdicts.
+    const { attributes } = await new TokenVerifier(LIVEKIT_KEY, LIVEKIT_SECRET).verify(String(tokens.livekit));
+    assert.equal(attributes?.freezeframe, undefined);
   });
 }
