@@ -42,6 +42,9 @@ type keptVotes struct {
 }
 
 func (s *sharedVotes) Votes(ctx context.Context, q *VotesQuestion) (*Votes, error) {
+	if q.Room != "" {
+		return s.Relays.Votes(ctx, q) // One room's votes are of no use to the others.
+	}
 	all := new(Votes)
 	for _, want := range q.Wants {
 		blocks, err := s.blocksOf(ctx, *q, want)

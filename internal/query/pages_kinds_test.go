@@ -14,7 +14,6 @@ import (
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
-	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/query/offline"
 	"example.com/freezeframe/internal/tools/sim/scenario"
@@ -39,28 +38,12 @@ func TestOnEveryKindThePagesSayWhatThePeoplesVerdictsSay(t *testing.T) {
 		names = nil
 	}
 	for _, kind := range orPanic(scenario.Select(names...)) {
-		if names == nil && slices.Contains(restlessTabKinds, kind.Name) {
-			continue
-		}
 		for seed := *agreeSeed; seed < *agreeSeed+*agreeSeeds; seed++ {
 			t.Run(fmt.Sprint(kind.Name, "-", seed), func(t *testing.T) {
 				t.Parallel()
 				checkScenario(t, kind.Build(seed, scenario.Options{Rooms: scenario.MinRooms}))
 			})
 		}
-	}
-}
-
-// restlessTabKinds have many tabs that report once a minute, and many people with a few seconds of trouble of their own.
-var restlessTabKinds = []string{"background-own-fault", "background-beside-a-relay"}
-
-func TestThePagesAgreeInARoomOfRestlessBackgroundTabs(t *testing.T) {
-	t.Parallel()
-	if knownbug.Expect(t, "its moment counts") {
-		return
-	}
-	for _, kind := range orPanic(scenario.Select(restlessTabKinds...)) {
-		checkScenario(t, kind.Build(1, scenario.Options{}))
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/report"
 )
@@ -106,9 +107,13 @@ func (v *visit) headcount(people []string, sessions map[string][]string, ends cl
 	if err != nil {
 		return nil, room, err
 	}
+	later, err := v.longReportsAfter(answer.Accounts, ends.To)
+	if err != nil {
+		return nil, room, err
+	}
 	reader, count := episode.NewLossReader(sent.Accounts, ends, func() error { return outOfTime(v.ctx) }), timeline.NewHeadcount(v.grid)
 	for _, packed := range answer.Accounts {
-		a := account.Account{Session: packed.Session, Reports: packed.Rows.Unpack()}
+		a := account.Account{Session: packed.Session, Reports: append(slices.Clip(packed.Rows), later[packed.Session.ID]...).Unpack()}
 		losses, err := reader.Read(a, v.grid.Span)
 		if err != nil {
 			return nil, room, err
@@ -116,6 +121,35 @@ func (v *visit) headcount(people []string, sessions map[string][]string, ends cl
 		count.Add(&a, losses)
 	}
 	return count, room, nil
+}
+
+// longReportsAfter returns, by session, the reports that tell of the grid and end too late to have been read with it, as a background tab's may.
+// It takes a round only if some of the accounts stop short of the grid's end.
+func (v *visit) longReportsAfter(accounts scan.Accounts, readUntil int64) (map[string]account.Rows, error) {
+	q := &scan.Question{Accounts: &scan.AccountsQuestion{Ends: clock.Span{From: readUntil, To: v.grid.To + summary.LongestMs}}, Sessions: map[string][]string{}}
+	for i := range accounts {
+		a, heardUntil := &accounts[i], accounts[i].Session.JoinedAt
+		for _, r := range a.Rows {
+			heardUntil = max(heardUntil, r.At.End)
+		}
+		if mayBeInOne := heardUntil < v.grid.To && heardUntil+summary.LongestMs >= readUntil; mayBeInOne {
+			q.Sessions[a.Session.Participant] = append(q.Sessions[a.Session.Participant], a.Session.ID)
+		}
+	}
+	if q.Accounts.Participants = slices.Sorted(maps.Keys(q.Sessions)); len(q.Sessions) == 0 || q.Accounts.Ends.Empty() {
+		return nil, nil
+	}
+	answer, err := v.ask(q)
+	if err != nil {
+		return nil, err
+	}
+	later := map[string]account.Rows{}
+	for _, a := range answer.Accounts {
+		if slices.ContainsFunc(a.Rows.Unpack(), func(r account.Placed) bool { return r.Interval().From < v.grid.To }) {
+			later[a.Session.ID] = a.Rows
+		}
+	}
+	return later, nil
 }
 
 // sendersIn returns, in order, those whose tracks some accounts list, as received or as sent without a connection. If they are too many, it keeps those who are listed most.

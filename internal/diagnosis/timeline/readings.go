@@ -33,6 +33,8 @@ type ownAccount struct {
 	rows account.Rows
 	// losses are by sender.
 	losses []episode.Loss
+	// unserved says that some of them are of a time in which it had yet to get a stream, or had no connection.
+	unserved bool
 	// rivals are the others that are read of the same class.
 	rivals []*ownAccount
 }
@@ -214,16 +216,24 @@ func (r *ownAccount) typical() *ownAccount {
 	return all[len(all)/2]
 }
 
-// appendLosses appends what a nomination lost. A reading of another is moved and stretched to its time.
-func (n *nomination) appendLosses(losses []episode.Loss, typical map[*ownAccount]*ownAccount) []episode.Loss {
+// read returns the reading that stands for a nomination. Typical keeps that of each class.
+func (n *nomination) read(typical map[*ownAccount]*ownAccount) *ownAccount {
 	r := n.reading
 	if r.of == n {
-		return append(losses, r.losses...)
+		return r
 	}
 	if typical[r] == nil {
 		typical[r] = r.typical()
 	}
-	r = typical[r]
+	return typical[r]
+}
+
+// appendLosses appends what a nomination lost. A reading of another is moved and stretched to its time.
+func (n *nomination) appendLosses(losses []episode.Loss, typical map[*ownAccount]*ownAccount) []episode.Loss {
+	r := n.read(typical)
+	if r.of == n {
+		return append(losses, r.losses...)
+	}
 	from, to := r.of.anchor(), n.anchor()
 	moved := func(at int64) int64 {
 		inside := min(max(at, from.From), from.To)

@@ -152,7 +152,9 @@ func (t *tollTaker) settle(senders Senders, revisit Revisit, late func() error) 
 		// Nominations lie too far apart for one's losses to bear on another's.
 		for i := range a.nominations {
 			losses = a.nominations[i].appendLosses(losses[:0], typical)
-			t.noteAttempts(a, &a.nominations[i], losses)
+			if n := &a.nominations[i]; n.read(typical).unserved {
+				t.noteAttempts(a, n, losses)
+			}
 			shares = append(shares, t.contest.Divide(&a.Viewer, losses)...)
 		}
 		lost := t.byFault(shares)
@@ -195,6 +197,7 @@ func (t *tollTaker) makeReadings(senders Senders, late func() error) error {
 			for i := range losses {
 				losses[i] = t.contest.Dated(&t.attendees[one.slot].Viewer, losses[i])
 			}
+			one.unserved = slices.ContainsFunc(losses, func(l episode.Loss) bool { return l.Track == "" })
 			one.rows, one.losses = nil, episode.BySender(t.counted(losses, span, reader), breakingUpMs)
 		}
 	}
