@@ -41,7 +41,7 @@ export function SummaryPage({ route, go }: { route: Route & { page: "summary" };
   const figures = {
     People: number(summary.people),
     "People hit": mark + number(summary.affected),
-    "Time watched": total(summary.watched_ms),
+    "Time watched": mark + total(summary.watched_ms),
     "Time lost": mark + total(summary.lost_ms),
     "Share lost": mark + shareInWords(shareLost(summary.lost_ms, summary.watched_ms)),
   };
