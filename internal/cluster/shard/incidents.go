@@ -69,7 +69,7 @@ type PulseQuestion struct {
 	Work bool
 	// Resting has, sorted, the incidents whose events are not wanted now.
 	Resting []string `cbor:",omitempty"`
-	// Packed asks for PackedRelays in place of Relays. Release 4.0.0 knows only those.
+	// Packed asks for PackedRelays in place of Relays.
 	Packed bool `cbor:",omitempty"`
 }
 

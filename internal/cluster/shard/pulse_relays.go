@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"encoding/binary"
 
 	"example.com/freezeframe/internal/diagnosis/relayvote"
@@ -27,9 +26,9 @@ func packRelays(relays map[string][]relayvote.Result) (packed []byte) {
 func SumRelays(pulses []*Pulse) map[string][]relayvote.Result {
 	sums := map[string][]relayvote.Result{}
 	for _, p := range pulses {
-		p = cmp.Or(p, new(Pulse))
-		addPacked(sums, p.PackedRelays)
-		addPacked(sums, packRelays(p.Relays)) // from a node of release 4.0.0
+		if p != nil {
+			addPacked(sums, p.PackedRelays)
+		}
 	}
 	return sums
 }

@@ -29,7 +29,7 @@ func pulsesOf(rooms, relays int) (plain, packed *shard.Pulse) {
 	return must(v.shard.Pulse(&shard.PulseQuestion{Seconds: seconds})), must(v.shard.Pulse(&shard.PulseQuestion{Seconds: seconds, Packed: true}))
 }
 
-func TestPackedPulsesAddUpWithThoseOfRelease4(t *testing.T) {
+func TestPackedPulsesAddUp(t *testing.T) {
 	plain, packed := pulsesOf(20, 3)
 	want := map[string][]relayvote.Result{}
 	for name, results := range plain.Relays {
@@ -38,24 +38,20 @@ func TestPackedPulsesAddUpWithThoseOfRelease4(t *testing.T) {
 			want[name] = append(want[name], r)
 		}
 	}
-	if got := shard.SumRelays([]*shard.Pulse{packed, nil, plain}); len(got) != 3 || packed.Relays != nil || !reflect.DeepEqual(got, want) {
+	if got := shard.SumRelays([]*shard.Pulse{packed, nil, packed}); len(got) != 3 || packed.Relays != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("the sums are %v, want %v", got, want)
 	}
 }
 
 // A round of the monitor reads 96 shards, which have 2,500 relays each in the standard mix.
 func BenchmarkReadingPulses(b *testing.B) {
-	plain, packed := pulsesOf(2500, 2500)
-	for name, pulse := range map[string]*shard.Pulse{"plain": plain, "packed": packed} {
-		b.Run(name, func(b *testing.B) {
-			sent, pulses := cborenc.Marshal(pulse), make([]*shard.Pulse, 96)
-			for b.Loop() {
-				for i := range pulses {
-					pulses[i] = new(shard.Pulse)
-					must(0, cborenc.Unmarshal(sent, pulses[i]))
-				}
-				shard.SumRelays(pulses)
-			}
-		})
+	_, packed := pulsesOf(2500, 2500)
+	sent, pulses := cborenc.Marshal(packed), make([]*shard.Pulse, 96)
+	for b.Loop() {
+		for i := range pulses {
+			pulses[i] = new(shard.Pulse)
+			must(0, cborenc.Unmarshal(sent, pulses[i]))
+		}
+		shard.SumRelays(pulses)
 	}
 }
