@@ -26,6 +26,8 @@ On three local nodes that shared seven cores, with 60,000 viewers of two tracks 
 | 5.0.0 | 0.2 to 0.3 s | 0.4 to 0.8 s | wrong |
 | pages | 1.7 to 1.9 s | 6.1 to 6.8 s | right for all 1,000 patterns of loss |
 
+A fault of six minutes in a room of 12,000 took 2.3 s and 9.5 s of CPU, in one run. Meanwhile the median ticket on that room took 6.1 ms against 4.9 ms before, and the slowest 15 ms.
+
 I had expected 19 s, from the earlier figure for scattered sessions. Neighbours share their stored pages, so each is decoded once. A million were not measured. Lanes do not depend on each other, so I expect 100 s of CPU.
 
 A large room's page reads 15 s before the fault, where a verdict reads 60 s. On two new seeds of every kind (`-run TestALargeRoomsListIs -exact-kinds all -agree-seed 8800 -agree-seeds 2`), the two ways listed the same 11,705 people.
@@ -59,3 +61,4 @@ In one, the test did not allow for the limit of 200 on viewers' own episodes. Th
 In the two that I traced, a ticket on the whole stay and one on the fault's own seconds differ, so no list agrees with both.
 
 On six seeds that I had not looked at (`-agree-seed 2027012000`), five scenes differ, which I have not traced: `office-fills-room`, `wifi-scan`, `relay-chronic-in-one-room`, `provider-chronic-fills-relay` and `cameras-flap`.
+Of 16 scenes with many background tabs, two differ. In one a juror's brief ticket is in doubt where the whole stay's is not, and in one an estimate's time watched is 0.3% too high.
