@@ -298,6 +298,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [A webhook heard `opened` after `ended`](webhook-out-of-order.md).
 - [A chronic relay's incident ended every half minute](chronic-incident-flaps.md).
 - [An erasure paged for an old incident](old-incident-paged.md).
+- [The webhook's pause is forgotten when the monitor moves](webhook-pause-forgotten.md). *Open.*
 
 ### Pages read the reports otherwise than verdicts did
 
@@ -332,6 +333,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [A host's crash was drawn as healthy](crash-drawn-healthy.md).
 - [A list took losses from the fault beside it](faults-beside-each-other.md).
 - [People who never connected were on no page](never-connected-on-no-page.md).
+- [A moment lacked those whose report on it was a minute long](moment-lacks-long-reports.md).
 
 ## The console
 
@@ -389,6 +391,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 
 - [The manual's `left_at` recipe overturned a final verdict](livekit-left-at-recipe.md).
 - [A registration could keep people out, and three private fields were unchecked](livekit-manual-untrue.md).
+- [The LiveKit recipe revised finals, and one dead server stopped it](livekit-left-at-overturns.md).
 
 ### Reports were not delivered, or not safely
 
@@ -406,6 +409,8 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [Shared trouble did not wake a sender in another lane](sender-in-another-lane.md).
 - [With many addresses, the browser client posted too late](browser-many-urls-late.md).
 - [One address's `Retry-After` kept a client from all the others](retry-after-blocks-other-urls.md).
+- [The Go client's own holes can end its session](own-holes-end-session.md). *Open.*
+- [A client that posts holds its reports while it tries a socket again](posting-clients-hold-reports.md). *Open.*
 
 ## Help desks
 
@@ -440,6 +445,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [A rotated audit log swallowed entries and an erasure](replaced-audit-log.md).
 - [An export that was closed early was audited without its room](export-cut-short-unaudited.md).
 - [A node that stopped during an export logged nothing of it](export-unaudited-at-stop.md).
+- [An operator's look-up was logged as the newest agent's](audit-names-newest-agent.md).
 
 ### A sign-out or a removed key did not reach everywhere
 
@@ -494,6 +500,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [A relay's list of the affected cost the square of its rooms](list-cost-the-square.md).
 - [One viewer's valid reports killed all three nodes](scattered-times-fill-memory.md).
 - [One viewer's silent tracks stalled a shard for 70 s](silent-tracks-stall-shard.md).
+- [Huge pages took a process past its memory limit](huge-pages-pass-the-limit.md).
 
 ### Work went on past its deadline or its caller
 
