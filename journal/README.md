@@ -205,7 +205,7 @@ Their figures cannot be measured again on the very same code.
 
 - [cluster-version](cluster-version.md): A cluster version let two releases apply one log. *Partly superseded by [one-stop-upgrade](one-stop-upgrade.md).*
 - [one-stop-upgrade](one-stop-upgrade.md): An upgrade to 4.0.0 takes one stop, and converts each log's tail.
-- [one-release-an-answer](one-release-an-answer.md): In the upgrade from 4.0.0, no answer mixes the two releases. *Partly open.*
+- [one-release-an-answer](one-release-an-answer.md): In the upgrade from 4.0.0, no answer mixes the two releases. *Partly superseded by [roll-from-the-release-before](roll-from-the-release-before.md).*
 - [kubernetes](kubernetes.md): The Helm chart founds a cluster only once.
 - [edge-keys](edge-keys.md): An edge holds keys that can do less than a node's.
 - [keep-alive](keep-alive.md): Idle connections outlast those of a load balancer.

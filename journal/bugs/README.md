@@ -445,7 +445,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [A rotated audit log swallowed entries and an erasure](replaced-audit-log.md).
 - [An export that was closed early was audited without its room](export-cut-short-unaudited.md).
 - [A node that stopped during an export logged nothing of it](export-unaudited-at-stop.md).
-- [An operator's look-up was logged as the newest agent's](audit-names-newest-agent.md).
+- [An operator's look-up was logged as the newest agent's](audit-names-newest-agent.md). *Partly open.*
 
 ### A sign-out or a removed key did not reach everywhere
 
@@ -676,6 +676,9 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [`backup` replaced another cluster's backup from before 4.0.0](backup-replaces-old-stranger.md).
 - [`status` missed an archive that hung](status-misses-hung-archive.md).
 - [A restore ended every session that was registered since the backup](restore-ends-live-sessions.md).
+- [A backup silently lacked what a shorter retention deleted while it ran](backup-lacks-what-expires-meanwhile.md).
+- [`hand-over` was allowed ten minutes after the old cluster's last pack](hand-over-too-soon.md).
+- [A trial that could not read its archive was called well](trial-status-misses-archive.md).
 
 ## Exports and recordings
 
@@ -713,6 +716,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [Leaders stood again for a loss that had not happened](overtaken-rejection.md).
 - [After a vouch, a new meeting met an erased one's tombstones](vouch-meets-erased-lanes.md).
 - [After a vouch, acknowledged reports were in no recording](vouch-orphans-lanes.md).
+- [Two healthy nodes wait for a third that held an anchor](majority-stays-stranded.md). *Partly open.*
 
 ### An empty node founded or joined the wrong cluster
 
@@ -736,6 +740,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [`status` said "0 moving" before a removal had begun](zero-moving.md).
 - [Two copies reached different states from one log](copies-differ-by-their-seals.md).
 - [Replacing nodes destroyed reports that they still kept](moves-drop-kept-blocks.md).
+- [One broken link stopped a drain or a rebuild for good](broken-link-stops-rebuild.md).
 
 ## Disks, panics and hangs
 
