@@ -112,15 +112,30 @@ func (v *visit) headcount(people []string, sessions map[string][]string, ends cl
 		return nil, room, err
 	}
 	reader, count := episode.NewLossReader(sent.Accounts, ends, func() error { return outOfTime(v.ctx) }), timeline.NewHeadcount(v.grid)
+	several := ofThoseWithSeveral(answer.Accounts)
 	for _, packed := range answer.Accounts {
 		a := account.Account{Session: packed.Session, Reports: append(slices.Clip(packed.Rows), later[packed.Session.ID]...).Unpack()}
-		losses, err := reader.Read(a, v.grid.Span)
+		losses, err := reader.Read(a, several[a.Session.Participant], v.grid.Span)
 		if err != nil {
 			return nil, room, err
 		}
 		count.Add(&a, losses)
 	}
 	return count, room, nil
+}
+
+// ofThoseWithSeveral returns, by participant, the accounts of those who have more than one.
+func ofThoseWithSeveral(accounts scan.Accounts) map[string][]account.Account {
+	count, several := map[string]int{}, map[string][]account.Account{}
+	for i := range accounts {
+		count[accounts[i].Session.Participant]++
+	}
+	for _, packed := range accounts {
+		if who := packed.Session.Participant; count[who] > 1 {
+			several[who] = append(several[who], account.Account{Session: packed.Session, Reports: packed.Rows.Unpack()})
+		}
+	}
+	return several
 }
 
 // longReportsAfter returns, by session, the reports that tell of the grid and end too late to have been read with it, as a background tab's may.

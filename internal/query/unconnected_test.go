@@ -125,3 +125,27 @@ func TestThoseWhoWaitForAHostWhoCannotConnectLoseThatTime(t *testing.T) {
 		}
 	}
 }
+
+func TestASecondTabThatNeverConnectsCostsItsPersonNothing(t *testing.T) {
+	t.Parallel()
+	mic := report.Sent{Track: "mic", Kind: report.Audio, Packets: report.N(50), Lost: report.N(0)}
+	for _, viewers := range []int{3, 400} {
+		for _, hasOtherTab := range []bool{true, false} {
+			rooms := offline.New(offline.Options{})
+			addStay(rooms, "1", 0, 0, 60, func(r *report.Report, _ int64) { r.Sent = []report.Sent{mic} })
+			for who := 1; who <= viewers; who++ {
+				if who > 1 || hasOtherTab {
+					addStay(rooms, "1", who, 0, 60, func(r *report.Report, _ int64) { r.Received = []report.Received{receivedOf(0, mic, false)} })
+				}
+			}
+			addStay(rooms, "1", 1, 1, 60, neverConnects)
+			span := clock.Span{From: at(0), To: at(60)}
+			summary := orPanic(rooms.Service().Summary(t.Context(), "1", span))
+			row := orPanic(rooms.Service().Person(t.Context(), "1", query.View{Span: span, Step: 1000, Participant: person(1)}))
+			rowIsHit := slices.ContainsFunc(row.LostMs, func(ms report.Num) bool { return ms.Int() > 0 })
+			if (summary.LostMs > 0) == hasOtherTab || rowIsHit == hasOtherTab {
+				t.Errorf("among %d, with another tab %v, the summary has %d ms lost, and the person's row %v", viewers, hasOtherTab, summary.LostMs, row.LostMs)
+			}
+		}
+	}
+}

@@ -29,7 +29,8 @@ func (r *LossReader) Knows(sender string) bool {
 }
 
 // Read returns those of a session's losses that may touch a span, and that are part of an episode or would be in a shared fault.
-func (r *LossReader) Read(a account.Account, span clock.Span) ([]Loss, error) {
+// It needs the person's sessions, with this one or without, only if this one listed no stream at some time.
+func (r *LossReader) Read(a account.Account, sessions []account.Account, span clock.Span) ([]Loss, error) {
 	own, _ := asOwn([]account.Account{a}, Reads(span))
 	viewings := viewingsOf(&own[0])
 	losses, err := r.measure(viewings, false)
@@ -45,7 +46,7 @@ func (r *LossReader) Read(a account.Account, span clock.Span) ([]Loss, error) {
 		}
 		losses = withOthers(losses, hints)
 	}
-	losses = r.withUnserved(losses, &own[0])
+	losses = r.withUnserved(losses, &own[0], sessions)
 	for i := range a.Reports {
 		interval := a.Reports[i].Interval()
 		for j := 0; interval.Length() > window.Reach && j < len(losses); j++ {

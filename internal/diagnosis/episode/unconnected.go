@@ -11,13 +11,15 @@ import (
 
 // WithoutConnection returns the times in which a session tried for a connection and had none, and so listed no stream.
 // No counter books them, and a verdict finds them as Unserved. Such a loss names no stream, as it is of all that there was to get.
-func WithoutConnection(a *account.Account) (losses []Loss) {
+// Somebody who watched in another of their sessions meanwhile has lost nothing.
+func WithoutConnection(a *account.Account, sessions []account.Account) (losses []Loss) {
 	if !hasReport(a, func(r *account.Placed) bool { return len(r.Received) == 0 }) {
 		return nil
 	}
 	for _, u := range unservedIn(a) {
 		// A sender who is cut off may have wanted nothing, and what that costs is their audience's loss.
-		if u.Disconnected && u.Span.Length() > connectMs && (!sends(a) || NeverConnected(a, u.Span)) {
+		wanted := !sends(a) || NeverConnected(a, u.Span)
+		if u.Disconnected && u.Span.Length() > connectMs && wanted && !watchesElsewhere(sessions, a, u.Span) {
 			losses = append(losses, Loss{Span: u.Span, LostMs: u.Span.Length(), Unlisted: BetweenConnections})
 		}
 	}
@@ -50,8 +52,8 @@ func (r *LossReader) awaiting(a *account.Account) (losses []Loss) {
 }
 
 // withUnserved adds to a session's losses the time without any stream that they leave out.
-func (r *LossReader) withUnserved(losses []Loss, a *account.Account) []Loss {
-	unserved := append(WithoutConnection(a), r.awaiting(a)...)
+func (r *LossReader) withUnserved(losses []Loss, a *account.Account, sessions []account.Account) []Loss {
+	unserved := append(WithoutConnection(a, sessions), r.awaiting(a)...)
 	if len(unserved) == 0 {
 		return losses
 	}

@@ -104,10 +104,14 @@ func (q *Search) awaitingSender(u *Unserved, part clock.Span) (*Unserved, error)
 
 // watchesElsewhere reports whether another session of the person's listed streams in most of a span.
 func (q *Search) watchesElsewhere(own *account.Account, span clock.Span) bool {
+	return watchesElsewhere(q.Accounts, own, span)
+}
+
+func watchesElsewhere(sessions []account.Account, own *account.Account, span clock.Span) bool {
 	var ms int64
-	for i := range q.Accounts {
-		for j := range q.Accounts[i].Reports {
-			if r := &q.Accounts[i].Reports[j]; &q.Accounts[i] != own && len(r.Received) > 0 {
+	for i := range sessions {
+		for j := range sessions[i].Reports {
+			if r := &sessions[i].Reports[j]; &sessions[i] != own && len(r.Received) > 0 {
 				ms += r.Interval().Intersect(span).Length()
 			}
 		}

@@ -44,7 +44,7 @@ func (p *Person) SetReports(accounts []account.Account, losses []rules.Loss) {
 		}
 	}
 	for i := range accounts {
-		for _, loss := range episode.WithoutConnection(&accounts[i]) {
+		for _, loss := range episode.WithoutConnection(&accounts[i], accounts) {
 			for step, end := p.touching(loss.Span); step < end; step++ {
 				fold(&p.LostMs[step], report.N(p.Between(step, step+1).Intersect(loss.Span).Length()), highest)
 			}

@@ -31,6 +31,8 @@ type ownAccount struct {
 	slot uint32
 	of   *nomination
 	rows account.Rows
+	// others has the rows of the person's other sessions, if this one took in nothing for a time.
+	others []account.Rows
 	// losses are by sender.
 	losses []episode.Loss
 	// unserved says that some of them are of a time in which it had yet to get a stream, or had no connection.

@@ -25,6 +25,8 @@ const (
 	partMs = 600 * second
 	// breakingUpMs between two losses is too little for anybody to take for a recovery.
 	breakingUpMs = second
+	// mostOtherSessions of a person's are read beside one that has no connection, or else their work would grow with the square of them.
+	mostOtherSessions = 16
 )
 
 // Lane is what a toll needs of a lane beside its windows' sets.
@@ -127,8 +129,35 @@ func (t *tollTaker) readRows(lane Lane) (err error) {
 		if one.rows, err = lane.Reports(one.slot, t.ends(&t.attendees[one.slot], one.of)); err != nil && !apierr.Is(err, apierr.TooLarge) {
 			return err
 		}
+		if one.others, err = t.otherSessions(lane, one); err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+// otherSessions returns what the person's sessions in this lane, but for that of a reading, reported while that one took in nothing.
+func (t *tollTaker) otherSessions(lane Lane, one *ownAccount) (others []account.Rows, _ error) {
+	a := &t.attendees[one.slot]
+	idle := func(v visit) bool { return v.streams == 0 && v.Length() > second && v.Overlaps(one.of.Span) }
+	if !slices.ContainsFunc(a.visits, idle) {
+		return nil, nil
+	}
+	ends := t.ends(a, one.of)
+	for _, slot := range slices.Backward(lane.Roster().Of(a.Participant)) {
+		stay := lane.Roster().Stay(slot)
+		if absent := stay.JoinedAt >= ends.To || stay.LeftAt != 0 && stay.LeftAt < ends.From; absent || slot == one.slot {
+			continue
+		}
+		rows, err := lane.Reports(slot, ends)
+		if err != nil && !apierr.Is(err, apierr.TooLarge) {
+			return nil, err
+		}
+		if others = append(others, rows); len(others) == mostOtherSessions {
+			break
+		}
+	}
+	return others, nil
 }
 
 func (t *tollTaker) settle(senders Senders, revisit Revisit, late func() error) (*Toll, error) {
@@ -190,7 +219,11 @@ func (t *tollTaker) makeReadings(senders Senders, late func() error) error {
 		for _, one := range readings {
 			// Half of the time between two nominations is each one's.
 			span := one.of.Widen(joinMs/2, joinMs/2).Intersect(t.Part(part))
-			losses, err := reader.Read(account.Account{Reports: one.rows.Unpack()}, span)
+			var others []account.Account
+			for _, rows := range one.others {
+				others = append(others, account.Account{Reports: rows.Unpack()})
+			}
+			losses, err := reader.Read(account.Account{Reports: one.rows.Unpack()}, others, span)
 			if err != nil {
 				return err
 			}
@@ -198,7 +231,7 @@ func (t *tollTaker) makeReadings(senders Senders, late func() error) error {
 				losses[i] = t.contest.Dated(&t.attendees[one.slot].Viewer, losses[i])
 			}
 			one.unserved = slices.ContainsFunc(losses, func(l episode.Loss) bool { return l.Track == "" })
-			one.rows, one.losses = nil, episode.BySender(t.counted(losses, span, reader), breakingUpMs)
+			one.rows, one.others, one.losses = nil, nil, episode.BySender(t.counted(losses, span, reader), breakingUpMs)
 		}
 	}
 	return nil
