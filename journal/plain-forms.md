@@ -12,9 +12,13 @@ The measure of the cost is the 5,575 model-labelled tickets in `internal/query/t
 | --- | --- | --- |
 | More words for "too" | none | "Seconded" and "What she said" would be the next misses |
 | Doubt any short first sentence that is no greeting, heading or name | 44 | "Very disappointed.", "Evening!" and "ugh." open real tickets |
-| Doubt only such words on lines of their own above the complaint, and use the known words within a line | none | chosen |
+| Doubt only such words on lines of their own above the complaint, and use the known words within a line | none, but 25 of a tester's 41 plain openings | chosen at first |
+| Doubt those lines only if they take up another's words: "too", "the same", "so did", "count me in", an arrow | 2 of the 41 | chosen |
 
-A remark that runs on in the same line is still known only by its words, and so is one of over eight words, or one that names a trouble without "too" or "below".
+The guess that mails open in few ways was wrong, and the labelled tickets hid that, as none of them showed it. "Seconded!" and "Very disappointed." have the same structure, so only words can part them.
+Those that point to another's text are the smaller class, and are listed for some fifteen languages. "Story of my life." is a miss.
+
+A remark that runs on in the same line is still known only by its words, and so is one of over twelve words.
 A first name in the closing is a signature if it stands alone, after the sign-off or after the complaint. Inside any other sentence it is asked back, whatever that sentence says.
 
 ## A follow-up

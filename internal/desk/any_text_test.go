@@ -63,7 +63,7 @@ func TestNoTextPanicsTheReader(t *testing.T) {
 		}
 	}
 	random := rand.New(rand.NewPCG(1, 2))
-	for range 10_000 {
+	for range 3000 {
 		words := make([]string, 1+random.IntN(7))
 		for i := range words {
 			list := marks

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/query/ticketparse"
 )
 
@@ -31,8 +32,15 @@ func whole(patterns ...string) *regexp.Regexp {
 	return regexp.MustCompile(`(?:^|\PL)(?:` + strings.Join(patterns, "|") + `)(?:\PL|$)`)
 }
 
-// The complaints themselves are those that the cluster knows. These lists say what one is said of, and have a line each for English, German, French and Spanish.
+// Every complaint that the cluster knows is one here too. These lists have a line each for English, German, French and Spanish.
 var (
+	// stems are said of little but a call, in any form and of any subject. The cluster is stricter, as its words can lead to an all-clear.
+	stems = words(
+		`fro+z*, fre+z*, lag, lags, lagg*, stutter*, glitch*, buffer*, choppy, pixel+at*, robotic, garbled, jerky, judder*, jitter*, crackl*, blurry, unwatchable, inaudible, drop ?outs?, disconnect*, kicked, stall(?:s|ed|ing)?, hung, seized up, stood still, cut(?:s|ting)? out, br(?:oke|eaking) up, out of sync, (?:couldn.?t|could not|can.?t|cannot) hear`,
+		`eingefroren, einfrier*, fror, friert, *ruckel*, ruckler*, standbild*, aussetzer*, abgehackt, stock(?:t|te|ten), verpixelt`,
+		`fig[ée]*, gel[ée]e?s?, saccad*, coupures?, hach[ée]*, déconnect*`,
+		`congel*, entrecort*, trab[óa], trab[aá](?:n|ba|ban|ndo|ndose|d[oa]s?), desconect*`)
+	symptoms = "(?:" + ticketparse.Symptom + "|" + stems + ")"
 	// media are what a fault befalls, and faults are said of anything.
 	media = words(
 		`videos?, audio, sound, picture, image, screen, stream*, camera, voice, mic, microphone, connection, call, slides?`,
@@ -84,12 +92,12 @@ var (
 )
 
 var (
-	symptom, medium, fault, stop, meeting, affair = whole(ticketparse.Symptom), whole(media), whole(faults), whole(stops), whole(meetings), whole(affairs)
+	symptom, medium, fault, stop, meeting, affair = whole(symptoms), whole(media), whole(faults), whole(stops), whole(meetings), whole(affairs)
 
 	sense, mereAttendance = whole(senses), regexp.MustCompile(`^\PL*(?:(?:` + attendance + "|" + meetings + `)(?:\PL+|$))*$`)
 
 	otherThings = "(?:" + affairs + "|" + holdings + ")"
-	mishaps     = "(?:" + ticketparse.Symptom + "|" + faults + ")"
+	mishaps     = "(?:" + symptoms + "|" + faults + ")"
 	// ofOtherThings is a mishap that is said of business, as in "freeze my subscription" or "the payment page is stuck",
 	// or a medium that only describes some, as in "the video plan".
 	ofOtherThings = whole(
@@ -103,6 +111,9 @@ var (
 	// purchase is what was paid for, which need not be what failed: "my payment for the video course failed".
 	purchase = regexp.MustCompile("(" + affairs + `(?: \pL+)?) (?:for|für|pour|por|para) (?:[\pL'’]+ ){1,2}(?:` + media + "|" + meetings + `)\b`)
 
+	// credential is what somebody who cannot get in, or is signed out, may lack. That is then no complaint of a call.
+	credential = whole(`pass(?:word|code)s?|passwort\pL*|kennwort|mot de passe|contraseña`)
+
 	sentenceEnds = regexp.MustCompile(`[.!?](?:\s|$)|\n`)
 	clauseEnds   = regexp.MustCompile(`[.,;!?](?:\s|$)|\n|\s(?:-|and|but|because|since|as|so|when|while|after|und|aber|weil|et|mais|car|y|pero|porque)\s`)
 	// signature is the last lines of a text, if each of their words has a capital, as a person's or a firm's name does.
@@ -112,9 +123,13 @@ var (
 // topicOf goes by what each fault is said of, so that "the paid webinar froze" is trouble and "freeze my subscription" is not.
 // A needless note costs less than a missing one. So a ticket is business only if nothing in it may tell of a call that went wrong.
 func topicOf(text string) topic {
-	mayBeTrouble := false
+	mayBeTrouble, ofSigningIn := false, credential.MatchString(strings.ToLower(text))
 	for _, clause := range clausesOf(text) {
-		clause = ticketparse.WithSymptoms(clause)
+		if ofSigningIn && !meeting.MatchString(clause) && !medium.MatchString(clause) {
+			clause = ticketparse.WithSymptoms(clause, verdict.OfFailedJoin, verdict.OfBeingDropped)
+		} else {
+			clause = ticketparse.WithSymptoms(clause)
+		}
 		rest := ofOtherThings.ReplaceAllString(clause, " ")
 		unbought := ofOtherThings.ReplaceAllString(purchase.ReplaceAllString(clause, "$1"), " ")
 		ofACall := medium.MatchString(rest) || meeting.MatchString(unbought)

@@ -18,6 +18,9 @@ func TestTopics(t *testing.T) {
 			"The video paused.\n\nAcme Ltd, VAT no. GB123456789",
 			"At 21:19, everything was silent. I paid for this!",
 			"No se oía nada. Quiero un reembolso.",
+			"The livestream is laggy", "The game kept cutting out", "Your platform lags", "I keep getting disconnected from Brightwell", "Les images sont figées", "Se congelan las imágenes",
+			"Se está congelando", "The recital stalls every minute", "Das Konzert war total ruckelig", "Le match se figeait", "El partido se trababa",
+			"I reset my password, and then the class froze", "My password works but I couldn't join the webinar", "I changed my password and still get kicked out",
 		},
 		business: {
 			"I was charged twice at 20:14", "Problem with my invoice", "My payment for the webinar failed", "Please freeze my subscription",
@@ -26,6 +29,8 @@ func TestTopics(t *testing.T) {
 			"The payment page is stuck", "Please stop charging my card", "My payment for the video course failed", "Stop my subscription", "Where is my bill?",
 			"Necesito la factura para mi trabajo.", "Problème de connexion : j'ai oublié mon mot de passe.", "I can't get past the password screen.",
 			"The login screen doesn't accept my password.", "Please call me about the invoice I didn't get.",
+			"I forgot my password and can't get in", "I was logged out and my password doesn't work", "No puedo entrar, olvidé mi contraseña", "I didn't hear about my refund",
+			"Ich komme nicht rein, Passwort vergessen", "Mot de passe perdu, impossible de me connecter", "Lost my password, so I cannot join",
 			"There is a delay with my refund", "My invoice is delayed",
 			"I attended the webinar at 20:14. Please send an invoice.", "The billing page froze", "Invoice Request\nFor yesterday, 20:14", "My subscription was frozen",
 			"I was charged twice. It happened yesterday at 8:14 pm.", "I can't see my invoice", "Ich war gestern um 20:14 Uhr im Kurs. Bitte die Rechnung!",

@@ -52,6 +52,15 @@ func withComplaints(err error, complaints verdict.ComplaintList) error {
 	return err
 }
 
+// CheckComplaints returns the complaints that are given with an exact ticket, and refuses one that is not known.
+func CheckComplaints(given verdict.ComplaintList) (verdict.ComplaintList, error) {
+	complaints, known := given.Each()
+	if !known {
+		return "", apierr.New(apierr.Invalid, "complaint must be one of %v, several with commas between them, or absent", verdict.Complaints)
+	}
+	return verdict.ListOf(complaints), nil
+}
+
 // subjectOf returns whom a ticket was read to be about, in the likeliest of their rooms.
 func subjectOf(readings *ticketparse.Readings) apierr.Subject {
 	found := apierr.Subject{Participant: readings.Person().Participant}

@@ -47,7 +47,7 @@ func TestATroubleWithOneEndIsSoughtAsFarAsItMayHaveLasted(t *testing.T) {
 		}
 	}
 	v := orPanic(d.Ask(t.Context(), "u-001, room 1, since 20:15", "", query.Options{At: at(2000)}))
-	if v.Reading.From != at(60) || v.Reading.To != at(2040) {
+	if v.Reading.From != at(60) || v.Reading.To != at(2001) {
 		t.Errorf("a ticket of 20:45:20 is read as %s", v.Reading.Text)
 	}
 }

@@ -22,6 +22,7 @@ func TestWordsAroundAPastedComplaintGetNoVerdictOnItsWriter(t *testing.T) {
 		"+1", "Hi all,\n\nMe too.", "Ditto", "Likewise", "Same issue on my side, see below", "I had exactly the same problem as below.", "Bei mir auch", "Moi aussi",
 		"Seconded!", "What she said", "Count me in", "Add me to the list", "I can confirm this", "This ^^", "👍", "+100", "Yep, that was me as well", "Hello,\nidem", "Agreed.", "So did I", "Nor could I",
 		"Yo también", "A mí me pasó lo mismo", "Anch'io", "Ik ook", "U mnie też", "У меня тоже", "Eu também", "Samma här", "Geht mir genauso", "Pareil chez moi", "Kann ich bestätigen",
+		"Anch'io, stesso problema con il video.", "Mesma coisa aqui", "Zelfde probleem met de video", "That makes two of us", "Ich schließe mich an", "Me sumo a la queja", "👇",
 		"My video did that too", "I saw the freeze described below", "Hi team, I am seeing what is described here and would like to be added to this case",
 	} {
 		if answered(above + "\n\n" + pasted) {
@@ -36,9 +37,16 @@ func TestWordsAroundAPastedComplaintGetNoVerdictOnItsWriter(t *testing.T) {
 	for _, above := range []string{
 		"Hi,", "Hello support", "Moin,", "Good morning!", "Dear Sir or Madam,", "Hi team,\n\nHope you are well.", "Video problem", "URGENT", "Subject: Freeze", "Sorry to bother you.",
 		"Hi,\n\nI am writing to report a fault.", "Sehr geehrte Damen und Herren,", "Bonjour,", "To whom it may concern:",
+		"Hope all is well.", "Very disappointed.", "I want my money back.", "[EXTERNAL]", "Hi support\n\nQuick one.", "Hej!", "Olá!", "Moin", "Dzień dobry", "Tengo una queja.", "Petit souci.", "😡",
+		"This is ridiculous.", "Not happy at all", "Leider gab es Ärger.", "Quelle déception !", "Che delusione", "Merhaba",
 	} {
 		if !answered(above + "\n\n" + pasted) {
 			t.Errorf("%q above it costs a question", above)
+		}
+	}
+	for _, below := range []string{"PS: sound too.", "Audio too.", "P.S. The slides as well"} {
+		if !answered(pasted + "\n\n" + below) {
+			t.Errorf("%q below it costs a question", below)
 		}
 	}
 }
@@ -54,10 +62,46 @@ func TestANameInAClosingSentenceMayBeTheAgents(t *testing.T) {
 
 		"Thanks,\nIngrid": true, "Thanks, Ingrid": true, "Ingrid": true, "- Ingrid": true, "Thanks for your help.\nIngrid": true, "Thanks for your help,\nIngrid": true,
 		"Thanks for your help, Ingrid Holm": true, "Please check, thanks, Ingrid": true, "Thanks for your help! Ingrid": true,
+		"Danke im Voraus, Ingrid": true, "Bonne journée, Ingrid": true, "Saludos cordiales, Ingrid": true, "Cheers Ingrid": true,
 	} {
 		_, err := service.ReadAgainst(t.Context(), "My picture froze in room 3400 yesterday at 20:14.\n"+closing, "", query.Options{}, findings(t))
 		if signed != (err == nil) {
 			t.Errorf("%q gets %v", closing, err)
+		}
+	}
+}
+
+func TestANameThatIsSpokenToIsNotTheCustomers(t *testing.T) {
+	t.Parallel()
+	service := twoEvenings(t, "ingrid | Ingrid Holm")
+	const froze = "Room 3400 froze yesterday at 20:14. "
+	for text, signed := range map[string]bool{
+		froze + "You were a great help last time, Ingrid!": false, froze + "\n\nThank you Ingrid": false, froze + "Over to you, Ingrid.": false, froze + "Eres un sol, Ingrid.": false,
+		froze + "Du bist die Beste, Ingrid!": false, froze + "Je compte sur vous, Ingrid.": false, froze + "Good luck with that one, Ingrid": false,
+		"Ingrid, as you asked: " + froze: false, "Ingrid, can you have a look? " + froze: false, "Ingrid, wie von dir gewünscht: " + froze: false,
+
+		"Ingrid, room 3400, yesterday 20:14, can you have a look?": true, froze + "Thank you, Ingrid": true, froze + "Ingrid": true,
+	} {
+		if _, err := service.ReadAgainst(t.Context(), text, "", query.Options{}, findings(t)); signed != (err == nil) {
+			t.Errorf("%q gets %v", text, err)
+		}
+	}
+}
+
+func TestTheTimeOfAnEarlierTroubleIsNotThatOfItsRecurrence(t *testing.T) {
+	t.Parallel()
+	service := twoEvenings(t, "nina | Nina Berg")
+	for text, meant := range map[string]bool{
+		"Frozen again, just like yesterday at 20:07.": false, "It froze yesterday at 20:07 and now it has done it again.": false, "Schon wieder eingefroren, wie gestern um 20:07.": false,
+		"Encore figé, comme hier à 20h07.": false, "Se congeló otra vez, como ayer a las 20:07.": false, "It is stuck again, same as on Wednesday at 20:07.": false,
+		"Gestern um 20:07 hing das Bild. Jetzt schon wieder!": false,
+
+		"It froze again yesterday at 20:07.": true, "It froze yesterday at 20:07. Now it is fine again.": true, "Yesterday at 20:07 it froze. Please do not let it happen again.": true,
+	} {
+		written := query.Options{At: mustTime(t, "2027-01-07T20:22").UnixMilli()}
+		_, err := service.ReadAgainst(t.Context(), text+" Room 3400. Nina Berg", "", written, findings(t, "3400 nina 06T20:07", "3400 nina 07T20:20"))
+		if meant != (err == nil) {
+			t.Errorf("%q gets %v", text, err)
 		}
 	}
 }

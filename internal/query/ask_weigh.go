@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
-	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/query/ticketparse"
 )
@@ -77,20 +76,17 @@ func (d *Service) try(ctx context.Context, q *inquiry, readings []ticketparse.Re
 		}
 		trials[i] = &trial{subject: &subject{room: room, id: r.Room, participant: r.Person.Participant, span: r.Span.Span, zone: r.Zone}}
 		trials[i].asked = trials[i].subject
+		if told := q.times.UpToWriting(r.Span.Span, q.written != 0); told != r.Span.Span {
+			trials[i].subject = &subject{room: room, id: r.Room, participant: r.Person.Participant, span: told, zone: r.Zone}
+			continue
+		}
 		if begun := slices.IndexFunc(q.begun, func(s *subject) bool { return s.isOf(r) }); begun >= 0 {
 			trials[i].guessed = q.begun[begun].guessed
 		}
 	}
-	written := q.times.WrittenBy()
 	hear := func(t *trial) error {
 		t.err = checkSpan(t.span, MaxSpan)
 		if t.err == nil {
-			t.verdict, t.err = d.judge(ctx, t.subject, opt)
-		}
-		// A span may reach past the writing, but a ticket is never about an episode that began after it.
-		isLater := func(e apierr.Episode) bool { return e.Start >= written }
-		if t.span.From < written && written < t.span.To && slices.ContainsFunc(findingOf(t.verdict).Episodes, isLater) {
-			t.subject = &subject{room: t.room, id: t.id, participant: t.participant, span: clock.Span{From: t.span.From, To: written}, zone: t.zone}
 			t.verdict, t.err = d.judge(ctx, t.subject, opt)
 		}
 		if apierr.Is(t.err, apierr.Expired) || apierr.Is(t.err, apierr.TooLarge) || apierr.Is(t.err, apierr.Invalid) {

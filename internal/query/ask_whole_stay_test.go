@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -18,6 +19,7 @@ func TestAComplaintWithNoTimeIsJudgedOnThePersonsOneStay(t *testing.T) {
 	if err := rooms.AddSession("1", &earlier); err != nil {
 		t.Fatal(err)
 	}
+	untilAsked := rooms.End().Truncate(time.Second).Add(time.Second).UnixMilli()
 	for text, answered := range map[string]bool{
 		"Anna, room 1":                              true,
 		"Anna, room 1, my video froze":              true,
@@ -29,7 +31,7 @@ func TestAComplaintWithNoTimeIsJudgedOnThePersonsOneStay(t *testing.T) {
 		"Anna, room 1, where is the recording?":     false,
 	} {
 		v, err := rooms.Service().Ask(t.Context(), text, "UTC", query.Options{})
-		if covers := err == nil && v.Reading.From == start && v.Reading.To > at(100) && v.Reading.To <= at(120); covers != answered || err == nil && !covers {
+		if covers := err == nil && v.Reading.From == start && v.Reading.To == untilAsked; covers != answered || err == nil && !covers {
 			t.Errorf("%q: got %+v and %v", text, v, err)
 		}
 	}
@@ -73,5 +75,29 @@ func TestATicketIsNotBlamedOnAFaultThatCameAfterIt(t *testing.T) {
 	}
 	if v, err := rooms.Service().Ask(t.Context(), "Anna, room 1, it froze at 20:12", "UTC", query.Options{At: at(40)}); err != nil || v.Culprit != "u-Anna" {
 		t.Errorf("with a time: got %+v and %v", v, err)
+	}
+}
+
+// If the reports chose the span, a late one could change a final verdict's digest, and no status would tell of it.
+func TestATicketsSpanDoesNotDependOnTheReports(t *testing.T) {
+	const quoted = "From: Anna <anna@example.com>\n\n%s\n\nOn %s, Anna <anna@example.com> wrote:\n> Room 1 froze at 20:12."
+	sent := time.UnixMilli(at(0)).UTC().Format("Mon, 2 Jan 2006 at 15:04")
+	for _, ticket := range []struct {
+		text        string
+		written, to int64
+	}{
+		{"Anna, room 1, it froze at 20:12", at(10), at(11)},
+		{"Anna, room 1, it froze at 20:12", at(40), at(41)},
+		{"Anna, room 1, it froze at 20:12", at(0), at(60)},
+		{"Anna, room 1, it froze at 20:12", at(3600), at(180)},
+		{"Anna, room 1, it froze at 20:12", 0, at(180)},
+		{fmt.Sprintf(quoted, "Any news?", sent), at(3600), at(60)},
+	} {
+		for i, k := range []talk{{}, {edit: outage}} {
+			v, err := k.rooms(t).Service().Ask(t.Context(), ticket.text, "UTC", query.Options{At: ticket.written})
+			if err != nil || v.Reading.From != at(-120) || v.Reading.To != ticket.to {
+				t.Errorf("%+v in room %d: got %+v and %v", ticket, i, v, err)
+			}
+		}
 	}
 }

@@ -6,7 +6,7 @@
 
 **Cause.** Agreement was a list of English words, and a name counted as the reader's only if it was also greeted.
 
-**Fix.** An opening line that is no greeting, heading, name or word to the reader puts the names below it in doubt. So is a first name that is part of a closing sentence. See [plain-forms](../plain-forms.md).
+**Fix.** An opening line that takes up somebody else's words puts the names below it in doubt. So is a first name that is part of a closing sentence. See [plain-forms](../plain-forms.md).
 
 **Test.** `TestWordsAroundAPastedComplaintGetNoVerdictOnItsWriter` and `TestANameInAClosingSentenceMayBeTheAgents`.
 

@@ -11,9 +11,11 @@ import (
 // slowRoundTripMs is the round trip above which people talk over each other.
 const slowRoundTripMs = 1000
 
-// slow reports whether the round trip was. In an outage that goes stale, so it counts only while the relay is heard.
-func slow(r *account.Placed) bool {
-	return r.RTT.Int() > slowRoundTripMs && r.UnheardMs.Int() <= 0 && (len(r.Received) == 0 || receives(r))
+func slow(r *account.Placed) bool { return r.RTT.Int() > slowRoundTripMs && tripIsFresh(r) }
+
+// tripIsFresh reports whether the relay was heard. In an outage the round trip goes stale.
+func tripIsFresh(r *account.Placed) bool {
+	return r.UnheardMs.Int() <= 0 && (len(r.Received) == 0 || receives(r))
 }
 
 func (o *observer) ownDelay() error { return o.delayOf(o.self) }
@@ -37,7 +39,7 @@ func (o *observer) delayOf(p person) error {
 		}
 	}
 	slices.Sort(trips)
-	others, err := o.delayBeside(p, relay, span)
+	others, err := o.delayBeside(p, relay, span, trips[len(trips)/2])
 	if err != nil {
 		return err
 	}
@@ -55,19 +57,21 @@ type delayed struct {
 
 func (d delayed) shared() bool { return 2*d.slow > d.compared }
 
-func (o *observer) delayBeside(p person, relay string, span clock.Span) (d delayed, _ error) {
+func (o *observer) delayBeside(p person, relay string, span clock.Span, tripMs int64) (d delayed, _ error) {
 	neighbours, err := o.room.OnRelay(relay, span.From+span.Length()/2, mostSenders+1)
 	if err != nil {
 		return d, err
 	}
 	witnesses, err := o.witnesses(neighbours, p.participant)
+	// A witness who has most of the delay shares it, on whichever side of slowRoundTripMs they fall.
+	asSlow := func(r *account.Placed) bool { return slow(r) || 2*r.RTT.Int() > tripMs && tripIsFresh(r) }
 	for _, w := range witnesses {
 		measured := w.when(span, func(r *account.Placed) bool { return r.Relay == relay && r.RTT.Known() })
 		if measured == nil {
 			continue
 		}
 		d.compared++
-		if 2*w.when(span, slow).totalMs() > measured.totalMs() {
+		if 2*w.when(span, asSlow).totalMs() > measured.totalMs() {
 			d.slow++
 		}
 	}

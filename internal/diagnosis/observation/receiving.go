@@ -7,6 +7,7 @@ import (
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/report"
 )
 
@@ -44,6 +45,15 @@ func (o *observer) senderAbsent() error {
 	for _, sender := range senders {
 		absence, name := absenceAfter(stays, sender, before.At.End)
 		empty, names = empty.Intersect(absence), append(names, name)
+	}
+	// An old stay that never ended may be a crashed app's, or an encoder's that is still sending. Only the audience can tell.
+	if empty.Length() >= noticedMs && slices.ContainsFunc(stays, func(s Stay) bool { return s.Open && s.From < empty.To }) {
+		grid := window.Grid{Span: empty, From: senders}
+		series, err := o.room.Grid(grid)
+		if err != nil {
+			return err
+		}
+		empty = times{empty}.without(takenIn(grid, series, func(s window.Stream) bool { return slices.Contains(senders, s.From) })).longest()
 	}
 	if empty.Length() >= noticedMs {
 		// It has no side, as the relay may have thrown them out.

@@ -71,8 +71,7 @@ func (o *observer) ownSending() error {
 	}
 	switch {
 	case o.complainsOf(verdict.OfNotHeard):
-		err = cmp.Or(err, o.ownSwitchedOff(microphone, noticedMs, verdict.OfNotHeard))
-		o.silentMicrophone()
+		err = cmp.Or(err, o.ownSwitchedOff(microphone, noticedMs, verdict.OfNotHeard), o.silentMicrophone())
 	case unseen, !o.meantToSpeak():
 		return err
 	case o.self.ever(clock.Always, microphone.on):
@@ -111,23 +110,31 @@ func (p *person) tracks(d device) map[string]bool {
 	return ids
 }
 
-// ownSwitchedOff is switchedOff for the person who complains. Another session of theirs may have sent what no report
-// tells of, as an encoder does, and then the audience has a track that the reports lack.
+// sentUnreported returns when the audience had a track of the person's that their reports lack.
+// Another session of theirs may send what no report tells of, as an encoder does.
+func (o *observer) sentUnreported(d device) (times, error) {
+	if len(o.self.accounts) < 2 {
+		return nil, nil
+	}
+	grid := window.Grid{Span: o.Span, From: []string{o.Participant}}
+	series, err := o.room.Grid(grid)
+	reported := o.self.tracks(d)
+	return takenIn(grid, series, func(s window.Stream) bool {
+		return s.From == o.Participant && s.Kind == d.kind && !reported[s.Track]
+	}), err
+}
+
+// ownSwitchedOff is switchedOff for the person who complains.
 func (o *observer) ownSwitchedOff(d device, leastMs int64, answers verdict.Complaint) error {
 	unexplained := o.self.when(o.Span, anyReport).without(o.self.when(o.Span, d.on))
-	if len(o.self.accounts) > 1 && unexplained.longest().Length() >= leastMs {
-		grid := window.Grid{Span: o.Span, From: []string{o.Participant}}
-		series, err := o.room.Grid(grid)
-		if err != nil {
-			return err
-		}
-		reported := o.self.tracks(d)
-		unexplained = unexplained.without(takenIn(grid, series, func(s window.Stream) bool {
-			return s.From == o.Participant && s.Kind == d.kind && !reported[s.Track]
-		}))
+	if unexplained.longest().Length() < leastMs {
+		return nil
 	}
-	o.switchedOff(o.self, d, unexplained, leastMs, answers)
-	return nil
+	otherwise, err := o.sentUnreported(d)
+	if err == nil {
+		o.switchedOff(o.self, d, unexplained.without(otherwise), leastMs, answers)
+	}
+	return err
 }
 
 // switchedOff observes a device that was muted for at least so long, or else one of which the app sent no track.
@@ -153,16 +160,21 @@ func (o *observer) switchedOff(p person, d device, silent times, leastMs int64, 
 }
 
 // silentMicrophone observes one that was on, and never gave its encoder anything to send. Somebody who keeps quiet looks the same.
-func (o *observer) silentMicrophone() {
+func (o *observer) silentMicrophone() error {
 	sounded := func(r *account.Placed) bool {
 		packets := microphone.packets(r)
 		return packets < 0 || packets*1000 > silencePPS*r.Interval().Length()
 	}
 	on := o.self.longest(o.Span, func(r *account.Placed) bool { return linked(r) && microphone.on(r) })
 	// An encoder sends at its full rate for a moment as it starts.
-	if on.Length() >= lastingMs && !o.self.ever(clock.Span{From: on.From + handOverMs, To: o.Span.To}, sounded) {
+	if on.Length() < lastingMs || o.self.ever(clock.Span{From: on.From + handOverMs, To: o.Span.To}, sounded) {
+		return nil
+	}
+	otherwise, err := o.sentUnreported(microphone)
+	if on = (times{on}).without(otherwise).longest(); err == nil && on.Length() >= lastingMs {
 		o.note(verdict.SilentMicrophone, on, silentWords(o.self, on), verdict.OfNotHeard)
 	}
+	return err
 }
 
 // notForwarded observes a device that sent to the relay while others were connected, none of whom took it in.
@@ -189,10 +201,31 @@ func (o *observer) notForwarded(d device, answers verdict.Complaint) error {
 		return nil
 	}
 	awaited, err := o.othersWereConnected(sending)
-	if awaited {
-		o.note(verdict.NotForwarded, sending, notForwardedWords(o.self, d, sending), answers)
+	if !awaited || err != nil {
+		return err
 	}
-	return err
+	if d == camera {
+		if unseen, err := o.arrivedUnwatched(sending); unseen || err != nil {
+			return err
+		}
+	}
+	o.note(verdict.NotForwarded, sending, notForwardedWords(o.self, d, sending), answers)
+	return nil
+}
+
+// arrivedUnwatched reports whether the person's picture reached a witness. The grids leave out what comes to a tab in the background.
+func (o *observer) arrivedUnwatched(span clock.Span) (bool, error) {
+	present, _, err := o.room.Present(span)
+	if err != nil {
+		return false, err
+	}
+	witnesses, err := o.witnesses(present, o.Participant)
+	arrived := func(r *account.Placed) bool {
+		return slices.ContainsFunc(r.Received, func(t report.Received) bool {
+			return t.From == o.Participant && t.Kind == camera.kind && t.Packets.Int() > 0
+		})
+	}
+	return slices.ContainsFunc(witnesses, func(w person) bool { return w.ever(span.Widen(-handOverMs, 0), arrived) }), err
 }
 
 // othersWereConnected reports whether somebody else could have received a track for some of a span.

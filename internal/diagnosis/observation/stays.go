@@ -146,8 +146,10 @@ func (o *observer) wasStale(a *account.Account, ended int64) bool {
 		return false
 	}
 	by := min(ended, o.self.accounts[successor].Session.JoinedAt)
-	last := (&person{accounts: []account.Account{*a}}).latestBy(by, anyReport)
-	return last != nil && (cutOff(last) || by-last.At.End > longestSilence(last))
+	stay := person{accounts: []account.Account{*a}}
+	last := stay.latestBy(by, anyReport)
+	recovered := stay.latestBy(ended, func(r *account.Placed) bool { return r.At.End > by && !cutOff(r) }) != nil
+	return last != nil && !recovered && (cutOff(last) || by-last.At.End > longestSilence(last))
 }
 
 // longestSilence is for how long after a report its session may live and have sent no other.

@@ -136,7 +136,7 @@ func delayWords(p person, tripMs int64, span clock.Span, others delayed) words {
 	case others.relayBlamed:
 		w.advice, w.next = "That relay was failing, so pass the delay on to operations too.", "We are sorry."
 	case others.compared == 0:
-		w.advice = "Nobody else was on that relay, so the delay may be the relay's or " + p.name + "'s. Ask operations about its load first."
+		w.advice = "This room has no other round trip on that relay to compare, so the delay may be the relay's or " + p.name + "'s. Ask operations about its load first."
 		w.next = "We cannot tell which end was slow."
 	default:
 		w.told = fmt.Sprintf("%s connection to our servers had a delay of about %s, so picture and sound came late", p.whose(), trip)

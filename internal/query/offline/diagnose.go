@@ -20,13 +20,14 @@ import (
 
 // Ticket is one line of a ticket file: a room, a participant and a span, or else a text.
 type Ticket struct {
-	Room        string        `json:"room"`
-	Participant string        `json:"participant"`
-	From        *int64        `json:"from"`
-	To          *int64        `json:"to"`
-	Text        string        `json:"text"`
-	Zone        string        `json:"tz"`
-	At          query.Written `json:"at"`
+	Room        string                `json:"room"`
+	Participant string                `json:"participant"`
+	From        *int64                `json:"from"`
+	To          *int64                `json:"to"`
+	Text        string                `json:"text"`
+	Zone        string                `json:"tz"`
+	At          query.Written         `json:"at"`
+	Complaint   verdict.ComplaintList `json:"complaint"`
 
 	// malformed is why the line is no ticket. It keeps its place, so that answers line up with their tickets.
 	malformed error
@@ -58,6 +59,11 @@ func (t *Ticket) judge(ctx context.Context, d *query.Service, opt query.Options)
 	case t.malformed != nil:
 		return nil, t.malformed
 	case t.exact():
+		complaints, err := query.CheckComplaints(t.Complaint)
+		if err != nil {
+			return nil, err
+		}
+		opt.Complaints = complaints
 		return d.Verdict(ctx, t.Room, t.Participant, clock.Span{From: *t.From, To: *t.To}, opt)
 	}
 	at, err := t.At.Millis(t.Zone)

@@ -2,6 +2,7 @@ package ticketparse
 
 import (
 	"slices"
+	"strings"
 
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/apierr"
@@ -14,16 +15,17 @@ import (
 type followUp struct {
 	// since has the person's hours from that time until the newest was written, the latest first.
 	since []Reading
-	// recurs says that a newer one tells of the trouble happening again, so that the quoted time cannot be the one that is meant.
+	// recurs says that the ticket tells of the trouble happening again, so that its time cannot be the one that is meant.
 	recurs bool
 }
 
 func (l *listing) followUp() (f followUp) {
-	if !slices.ContainsFunc(l.newer, (*message).mayTellOfMore) {
+	f.recurs = slices.ContainsFunc(l.newer, (*message).tellsOfRecurrence) || l.untimed == "" && l.text.timesOnlyAnEarlierTrouble()
+	if !f.recurs && !slices.ContainsFunc(l.newer, (*message).mayTellOfMore) {
 		return f
 	}
 	between := clock.Span{To: l.WrittenBy()}
-	if l.sent != nil {
+	if l.sent != nil && len(l.newer) > 0 {
 		between.From = l.written.UnixMilli()
 	}
 	for _, quoted := range l.spansStated {
@@ -38,7 +40,41 @@ func (l *listing) followUp() (f followUp) {
 	newest := *l.Times
 	newest.written = l.followedUp
 	hours := newest.cutIntoHours(stays, nil)
-	return followUp{l.inRooms(hours[:min(len(hours), hoursSearched)]), slices.ContainsFunc(l.newer, (*message).tellsOfRecurrence)}
+	f.since = l.inRooms(hours[:min(len(hours), hoursSearched)])
+	return f
+}
+
+var (
+	// likenings set a time beside the trouble that is told of, and nowadays put that trouble after any time that is given.
+	likenings = []string{"like", "as", "wie", "comme", "como", "come", "zoals"}
+	nowadays  = []string{"now", "jetzt", "gerade", "maintenant", "ahora"}
+)
+
+// timesOnlyAnEarlierTrouble reports whether the message says "again" of a trouble that has no time, and gives that of the one before:
+// "frozen again, like yesterday at 20:07", "it froze at 20:07, and now it has done it again".
+func (m *message) timesOnlyAnEarlierTrouble() bool {
+	isTime := func(t token) bool { return t.used && !t.room && !t.name && hasDigit(t.text) }
+	timed := slices.IndexFunc(m.tokens, isTime)
+	if timed < 0 || slices.ContainsFunc(m.tokens[m.clauseAt(timed).end:], isTime) {
+		return false
+	}
+	among := func(words []string) func(int) bool {
+		return func(i int) bool {
+			return slices.ContainsFunc(strings.Fields(m.tokens[i].key), func(word string) bool { return slices.Contains(words, word) })
+		}
+	}
+	lead := m.phraseStart(timed, func(t *token) bool {
+		return t.used || t.is(at, on, in, previous, dayPart) && !slices.Contains(likenings, t.key)
+	}) - 1
+	likened := lead >= 0 && among(likenings)(lead)
+	for c := range m.clauses() {
+		goesOn := m.hasKind(c, again) && !m.hasKind(c, well, errand) && !m.saysNo(c)
+		isLater := c.first > timed && m.firstWord(c, among(nowadays)) != "" && !m.hasKind(c, plea)
+		if goesOn && (isLater || likened && c.first < timed) {
+			return true
+		}
+	}
+	return false
 }
 
 // mayTellOfMore reports whether a message has more than courtesies, names and a request for an answer.
@@ -74,7 +110,7 @@ func (rs *Readings) supersede(s *scales, likely []judged) error {
 	if err != nil || !rs.recurs && !slices.ContainsFunc(since, isNew) {
 		return err
 	}
-	rs.doubt = "The newest message gives no time, and may be about a later trouble than the one that it quotes"
+	rs.doubt = "The ticket may be about a later trouble than the one whose time it gives"
 	rs.untied, rs.absent, rs.stays = true, false, slices.Concat(rs.since, rs.stays)
 	return rs.ask(rs.doubt, likely, since)
 }

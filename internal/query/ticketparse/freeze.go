@@ -16,7 +16,7 @@ var (
 	// notWatched is the media whose loss may lie in a person's own devices, where the reports do not see it.
 	notWatched = []string{"mic", "microphone", "camera", "webcam", "preview", "sound", "audio", "voice", "connection"}
 	// players show the picture, so that it stops if they do.
-	players = []string{"app", "player", "browser", "tab", "window", "laptop", "computer", "pc", "phone", "tablet", "ipad", "iphone", "tv", "frame", "thing", "room"}
+	players = []string{"app", "player", "browser", "tab", "window", "laptop", "computer", "pc", "phone", "tablet", "ipad", "iphone", "tv", "frame", "thing", "room", "livestream"}
 	// particles and helpers stand around a verb, and leave what it is said of as it is.
 	particles = []string{"up", "out", "off", "still", "twice", "once", "solid", "so", "very", "quite", "all", "just", "too", "also"}
 	helpers   = []string{"got", "get", "gets", "getting", "keep", "has", "went", "became", "stayed", "remained", "seemed"}

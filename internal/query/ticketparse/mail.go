@@ -24,6 +24,8 @@ type message struct {
 	hasSubject bool
 	// exclaims says that it ends in an exclamation mark.
 	exclaims bool
+	// points says that it opens with one of the pointers.
+	points bool
 	// oneLine says that its body is one line, so that any of its sentences may have begun one.
 	oneLine bool
 	// namesTrouble says that it has a word that can only tell of a trouble.
@@ -236,6 +238,7 @@ func (m *message) setText(text string, ids ...string) {
 	}
 	m.locations, m.oneLine = append(m.locations, flagsIn(text)...), !hasLines(body)
 	m.exclaims = strings.HasSuffix(strings.TrimSpace(text), "!")
+	m.points = opensWithPointer(text)
 	words := tokenize(body, ids...)
 	for _, t := range tokenize(signature, ids...) {
 		t.signature = true

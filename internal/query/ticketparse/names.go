@@ -171,8 +171,8 @@ func (m *message) phrases() (found []phrase, v voice) {
 		p.tells = p.tells && (m.next(e.end).key != "had" || m.next(e.end+1).key != "to")
 		p.afterWriter = p.afterWriter || m.speaksOfWriter(e)
 		p.borrowed = i >= pasted || byOthers(i, p.standing) || m.creditsSaying(i) || m.standsApart(e, p.standing) || speakers[m.tokens[i].text] && p.standing > introduced
-		closes := i >= end && (p.standing == signed || p.standing == trailing || p.standing == alone && v.firstPerson)
-		p.borrowed = p.borrowed || closes && m.mayBeReader(e)
+		closes := i >= end && (p.standing == signed || p.standing == trailing || p.standing == alone && (v.firstPerson || m.tokens[i].pause == comma))
+		p.borrowed = p.borrowed || closes && m.mayBeReader(e) || m.opensToReader(e)
 		p.addressed = p.standing == bystander && i < end && scene.addressed(scene.around(e))
 		inText := p.standing >= inProse && !signs && !m.tokens[i].signature
 		p.besideWriter = scene.struck && inText && (scene.clears(e) || m.clauseHas(e.end, suffers) && !scene.isQuoted(e))

@@ -1,6 +1,7 @@
 package ticketparse
 
 import (
+	"slices"
 	"strings"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
@@ -10,8 +11,8 @@ import (
 const Symptom = "symptom"
 
 // WithSymptoms returns the words of a clause with Symptom for each phrase that complains of a call. It serves whoever must tell
-// tickets on calls from a customer's other business, in which things are delayed, stuck and impossible to enter too.
-func WithSymptoms(clause string) string {
+// tickets on calls from a customer's other business, in which things are delayed, stuck and impossible to enter too. It leaves the complaints in but as they are.
+func WithSymptoms(clause string, but ...verdict.Complaint) string {
 	var m message
 	m.setText(clause)
 	words := make([]string, len(m.tokens))
@@ -24,7 +25,7 @@ func WithSymptoms(clause string) string {
 		}
 	}
 	for _, p := range m.phrasesIn(m.all()) {
-		if m.isOfACall(p) {
+		if m.isOfACall(p) && !slices.Contains(but, p.meaning) {
 			clear(words[p.first:p.end])
 			words[p.first] = Symptom
 		}
@@ -37,6 +38,9 @@ func (m *message) isOfACall(p listedPhrase) bool {
 	switch p.meaning {
 	case noComplaint, ownMicrophone:
 		return false
+	case verdict.OfNoSound:
+		awaitsNews := m.tokens[p.end-1].is(perceives) && (m.next(p.end).key == "about" || m.next(p.end).key == "back")
+		return !awaitsNews
 	case halt:
 		return m.meaningInPlace(p) == verdict.OfFreeze
 	case verdict.OfOther:

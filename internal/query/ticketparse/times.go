@@ -106,6 +106,20 @@ func endOfWriting(written time.Time) int64 {
 // WrittenBy returns the first second of which the ticket's newest message cannot tell.
 func (t *Times) WrittenBy() int64 { return endOfWriting(t.followedUp) }
 
+// UpToWriting ends a span where its words were written, as they cannot be about what came later. No report has a say in that,
+// so a ticket keeps its span. Unless dated, the ticket counts as written when it is asked, and only a mail's own date can end a span.
+func (t *Times) UpToWriting(span clock.Span, dated bool) clock.Span {
+	written := t.followedUp
+	// A span that begins later than a quoted mail is one that a newer mail may tell of.
+	if span.From < t.written.Truncate(time.Minute).UnixMilli() && t.written.Before(written) {
+		written = t.written
+	}
+	if end := endOfWriting(written); span.From < end && (dated || written.UnixMilli() != t.now) {
+		span.To = min(span.To, end)
+	}
+	return span
+}
+
 // afterWriting reports whether a time had not come when the ticket was written.
 func (t *Times) afterWriting(at int64) bool {
 	return !t.unbounded && at > t.written.UnixMilli()+fastClock
