@@ -74,6 +74,9 @@ type others struct {
 	ownVotes map[relayvote.Want][]relayvote.Tally
 	// caughtUp has the wants in which that room has been brought up to date.
 	caughtUp []relayvote.Want
+	// ownRelays lists the relays of that room, and may be nil. onOwnRelays has what has been read of those, for each want of totals.
+	ownRelays   func(clock.Span) ([]string, error)
+	onOwnRelays map[relayvote.Want][]roomsOnRelay
 	// amongFew says that the totals have so few rooms that they were read anew.
 	amongFew bool
 	// searched has the searches for cohorts that have been made.
@@ -186,6 +189,11 @@ func (o *others) totalsFor(accused relayvote.Want, rest beside) changedVotes {
 	}
 	totals.now = ofItsRooms(accused.Relay, accused.Seconds, totals.now, rooms.now)
 	totals.then = ofItsRooms(accused.Relay, accused.Seconds, totals.then, rooms.then)
+	for _, on := range o.onOwnRelays[rest(accused)] {
+		rooms := changesIn(on.tallies)
+		totals.now = relayvote.WithOneWitnessAhead(on.relay, accused.Seconds, totals.now, rooms.now)
+		totals.then = relayvote.WithOneWitnessAhead(on.relay, accused.Seconds, totals.then, rooms.then)
+	}
 	return totals
 }
 

@@ -7,18 +7,25 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/diagnosis/relayvote"
+	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/internal/lib/apierr"
 )
 
 // A survey and a control count the ticket's own room among the others. It differs from them in two ways.
 //
 // A provisional verdict may read other rooms some seconds behind, but must have all of its own. So its votes on a relay come from its own
-// lanes. In the totals of all relays it cannot be told from the rest, so those are read anew unless it weighs next to nothing in them.
+// lanes. In the totals of all relays it cannot be told from the rest, so those are read anew, or else made up again
+// from the rooms on each of its relays.
 //
 // And its reports are late only by its own watermark. Until that had passed there was no final, whatever the relay's watermark was.
 
 const (
-	// Among more than fewRooms, one room hardly moves the totals, and to add them all up for each ticket would cost too much.
+	// To add up more than fewRooms on the other relays for each ticket would cost too much.
 	fewRooms = 256
+	// Among more, the room is put right on each of its relays, if it has up to fewRelays and an audience of up to smallAudience.
+	fewRelays, smallAudience = 32, 2048
 	// ownWait leaves a ticket the time to be answered with a gap.
 	ownWait = 600 * time.Millisecond
 )
@@ -64,10 +71,14 @@ func (o *others) catchUp(wants []relayvote.Want) {
 			continue
 		}
 		o.caughtUp = append(o.caughtUp, want)
-		if want.Relay != relayvote.AllRelays {
+		switch {
+		case want.Relay != relayvote.AllRelays:
 			onRelays = append(onRelays, want)
-		} else if o.gap == nil && relayvote.RoomsIn(tallies, want.Seconds) <= fewRooms {
+		case o.gap != nil:
+		case relayvote.RoomsBeside(want.About, tallies, want.Seconds) <= fewRooms:
 			totals, o.amongFew = append(totals, want), true
+		case !want.Pooled: // In the sum of so many, one room moves no rate.
+			o.readOwnRelays(want)
 		}
 	}
 	for i, evidence := range o.latest(&VotesQuestion{Wants: onRelays, Room: o.room}) {
@@ -79,14 +90,78 @@ func (o *others) catchUp(wants []relayvote.Want) {
 	}
 }
 
-// latest asks the shards themselves. If some do not answer, it notes the gap and returns nothing.
+// roomsOnRelay is the tallies of all of a relay's rooms.
+type roomsOnRelay struct {
+	relay   string
+	tallies []relayvote.Tally
+}
+
+// readOwnRelays reads, for some totals, the rooms on the other relays that the ticket's own is on. It may be the only one there.
+func (o *others) readOwnRelays(totals relayvote.Want) {
+	if o.ownRelays == nil {
+		return
+	}
+	relays, err := o.ownRelays(totals.Seconds.Span())
+	q := VotesQuestion{Passive: true}
+	for _, relay := range relays {
+		if relay != totals.About && len(relays) <= fewRelays {
+			q.Wants = append(q.Wants, relayvote.Want{Relay: relay, Seconds: totals.Seconds})
+		}
+	}
+	if o.gap = cmp.Or(o.gap, err); len(q.Wants) == 0 {
+		return
+	}
+	paged := o.briefly(&q)
+	own := o.latest(&VotesQuestion{Wants: q.Wants, Room: o.room})
+	if o.gap != nil {
+		return
+	}
+	if o.onOwnRelays == nil {
+		o.onOwnRelays = map[relayvote.Want][]roomsOnRelay{}
+	}
+	for i, want := range q.Wants {
+		id := relayvote.IDOf(want.Relay, o.room)
+		tallies := slices.Concat(
+			slices.DeleteFunc(paged[i].Tallies, func(t relayvote.Tally) bool { return t.Room == id }),
+			slices.DeleteFunc(own[i].Tallies, func(t relayvote.Tally) bool { return t.Room != id }))
+		o.onOwnRelays[totals] = append(o.onOwnRelays[totals], roomsOnRelay{want.Relay, tallies})
+	}
+}
+
+// relaysIn lists the relays on which a small room's people watched in a span. It lists none of a large room's.
+func (h *hearing) relaysIn(ctx context.Context, span clock.Span) (relays []string, _ error) {
+	if h.audience() > smallAudience {
+		return nil, nil
+	}
+	answer, err := h.ask(ctx, &scan.Question{Windows: &window.Query{Grids: []window.Grid{{Span: span}}}})
+	switch {
+	case apierr.Is(err, apierr.TooLarge):
+		return nil, nil
+	case err != nil || answer.Windows == nil:
+		return nil, err
+	}
+	for _, series := range answer.Windows.Grids[0].Series() {
+		if series.Relay != "" {
+			relays = append(relays, series.Relay)
+		}
+	}
+	slices.Sort(relays)
+	return slices.Compact(relays), nil
+}
+
+// latest asks the shards themselves.
 func (o *others) latest(q *VotesQuestion) []relayvote.Evidence {
+	q.Whole, q.Passive = true, true
+	return o.briefly(q)
+}
+
+// briefly answers a question within ownWait. If part of it is out of reach, it notes the gap and returns nothing.
+func (o *others) briefly(q *VotesQuestion) []relayvote.Evidence {
 	if len(q.Wants) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(o.ctx, ownWait)
 	defer cancel()
-	q.Whole, q.Passive = true, true
 	votes, err := o.relays.Votes(ctx, q)
 	if err == nil {
 		err = votes.Gap

@@ -79,6 +79,27 @@ func TestAVerdictServesNoExpiredName(t *testing.T) {
 	}
 }
 
+func TestARepeatedTicketGivesNoNameThatHasExpired(t *testing.T) {
+	r := newRig(1, 8192, start, 20_000, shortRetention)
+	defer r.close()
+	r.meet("weekly", "earlier-", 30, "u-0", "u-1")
+	r.runTo(start + 900_000)
+	opened, service := r.meet("weekly", "later-", 60, "u-0", "u-2"), r.service()
+	named := func() bool {
+		v := must(service.Verdict(t.Context(), "weekly", "u-1", clock.Span{From: opened, To: opened + 20_000}, query.Options{}))
+		return strings.Contains(v.Sentence+v.Reading.Text, "Name of u-1")
+	}
+	r.runTo(start + shortRetention)
+	for range 3 {
+		if !named() {
+			t.Fatal("the name is gone too soon")
+		}
+	}
+	if r.runTo(r.now + 90_000); named() {
+		t.Error("the name has expired, and is still given")
+	}
+}
+
 func TestReportsThatWaitForANeighbourAreNotExportedPastTheRetention(t *testing.T) {
 	r := newRig(1, 8192, start, 20_000, shortRetention)
 	defer r.close()

@@ -17,6 +17,7 @@ import (
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/notice"
 	"example.com/freezeframe/internal/lane/panel"
+	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/report"
 )
@@ -82,6 +83,8 @@ type fleetScene struct {
 	percentHit         int
 	panel              bool
 	onTime, late, calm int // other rooms: on fra in time, on fra late, and on the healthy relay
+	// elsewhere, if set, has the room's other viewers on so many relays of their own, where they are hit as well.
+	elsewhere int
 	// askedLate has the room loaded after the relays' watermarks have passed.
 	askedLate bool
 }
@@ -112,14 +115,14 @@ func TestEveryQuickAnswerEqualsAColdOne(t *testing.T) {
 		fleetScene
 		sees string
 	}{
-		"alone, on a chronic relay and a healthy one": {fleetScene{viewers: 48, spread: true, inTurn: true}, "relay"},
-		"a call among others":                         {fleetScene{viewers: 1, percentHit: 100, onTime: 6, late: 3, calm: 10}, "relay"},
-		"a meeting on two relays, among a few":        {fleetScene{viewers: 12, spread: true, percentHit: 60, onTime: 3, late: 6, calm: 2}, "revised"},
-		"a chronic fault that is loaded afterwards":   {fleetScene{viewers: 48, spread: true, inTurn: true, calm: 2, askedLate: true}, "final"},
-		"a brief fault that is loaded afterwards":     {fleetScene{viewers: 12, spread: true, percentHit: 60, calm: 2, askedLate: true}, "final"},
-		"a meeting in a large fleet":                  {fleetScene{viewers: 12, percentHit: 60, calm: 270}, "final"},
-		"a call in a large fleet":                     {fleetScene{viewers: 2, percentHit: 100, onTime: 4, calm: 270}, "relay"},
-		"a panel that hangs on chance":                {fleetScene{viewers: 60, spread: true, percentHit: 55, panel: true, late: 12}, "a change of witnesses"},
+		"alone, on a chronic relay and a healthy one":       {fleetScene{viewers: 48, spread: true, inTurn: true}, "relay"},
+		"a call among others":                               {fleetScene{viewers: 1, percentHit: 100, onTime: 6, late: 3, calm: 10}, "relay"},
+		"a meeting on two relays, among a few":              {fleetScene{viewers: 12, spread: true, percentHit: 60, onTime: 3, late: 6, calm: 2}, "revised"},
+		"a chronic fault that is loaded afterwards":         {fleetScene{viewers: 48, spread: true, inTurn: true, calm: 2, askedLate: true}, "final"},
+		"a brief fault that is loaded afterwards":           {fleetScene{viewers: 12, spread: true, percentHit: 60, calm: 2, askedLate: true}, "final"},
+		"a meeting with relays to itself, in a large fleet": {fleetScene{viewers: 36, spread: true, percentHit: 60, onTime: 3, calm: 270, elsewhere: 9}, "final"},
+		"a call in a large fleet":                           {fleetScene{viewers: 2, percentHit: 100, onTime: 4, calm: 270}, "relay"},
+		"a panel that hangs on chance":                      {fleetScene{viewers: 60, spread: true, percentHit: 55, panel: true, late: 12}, "a change of witnesses"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -132,6 +135,14 @@ func TestEveryQuickAnswerEqualsAColdOne(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAProvisionalVerdictHasItsOwnRoomOnEachOfManyRelaysInALargeFleet(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expect(t, "a service that keeps nothing gives") {
+		return
+	}
+	runFleet(t, 0, fleetScene{viewers: 160, spread: true, percentHit: 60, onTime: 3, calm: 270, elsewhere: 40}, map[string]bool{})
 }
 
 func runFleet(t *testing.T, seed uint64, scene fleetScene, seen map[string]bool) {
@@ -190,7 +201,7 @@ func (f *fleet) viewer(room, relay string, n int, hit bool) *fleetSession {
 		if f.inTurn {
 			return relay == "fra" && n > 0 && second > 1 && second < fleetSeconds-3 && (second+7*n)%20 < 4
 		}
-		return hit && relay == "fra" && n > 0 && second >= faultFrom && second < faultTo
+		return hit && relay != "ams" && n > 0 && second >= faultFrom && second < faultTo
 	}
 	return s
 }
@@ -205,6 +216,9 @@ func (f *fleet) askedSessions(seed uint64) []*fleetSession {
 		relay := "fra"
 		if f.spread && n%2 == 0 {
 			relay = "ams"
+			if f.elsewhere > 0 {
+				relay = fmt.Sprint("own-", n/2%f.elsewhere)
+			}
 		}
 		sessions = append(sessions, f.viewer(askedRoom, relay, n, 100*(n-1) < f.percentHit*f.viewers))
 	}

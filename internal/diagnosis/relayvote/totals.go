@@ -195,6 +195,11 @@ func WithOneRoomAhead(relay string, seconds Seconds, tallies, ownRooms []Tally) 
 	return withOwnRooms(relay, seconds, tallies, ownRooms, func(group, own int) bool { return group+shareUnits >= own })
 }
 
+// WithOneWitnessAhead is WithOneRoomAhead for a relay that is not accused. Its group's strangers are witnesses too, so their seconds stand as they are.
+func WithOneWitnessAhead(relay string, seconds Seconds, tallies, ownRooms []Tally) []Tally {
+	return withOwnRooms(relay, seconds, tallies, ownRooms, func(group, own int) bool { return group <= own && group+shareUnits >= own })
+}
+
 // withOwnRooms puts the total of a relay's rooms in place of its group's, in the seconds for whose units that is wanted.
 func withOwnRooms(relay string, seconds Seconds, tallies, ownRooms []Tally, replaces func(group, own int) bool) []Tally {
 	id := TotalID(relay)
@@ -226,11 +231,13 @@ func withOwnRooms(relay string, seconds Seconds, tallies, ownRooms []Tally, repl
 	return append(rest, total)
 }
 
-// RoomsIn returns the most rooms that some totals and pieces have in any second. A room counts once for each of its relays.
-func RoomsIn(tallies []Tally, seconds Seconds) (most int) {
+// RoomsBeside returns the most rooms that some totals and pieces have on other relays than one, in any second. A room counts once for each.
+func RoomsBeside(relay string, tallies []Tally, seconds Seconds) (most int) {
 	all := make([]Counts, seconds.Len())
 	for _, total := range AddUp(tallies, seconds) {
-		AddCounts(all, total.Counts)
+		if total.Room != TotalID(relay) {
+			AddCounts(all, total.Counts)
+		}
 	}
 	for _, counts := range all {
 		most = max(most, counts.Total()/shareUnits)
