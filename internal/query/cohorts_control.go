@@ -57,7 +57,7 @@ func (o *others) scopesOf(q relayvote.Question) (scopes []cohort.Scope) {
 
 // heedCohorts corrects a relay's control by the cohorts' faults in the same seconds.
 func (o *others) heedCohorts(q relayvote.Question, control relayvote.Control) relayvote.Control {
-	if o.cohorts == nil || o.relays == nil || o.gap != nil || q.Relay == "" {
+	if !o.searchesCohorts() || q.Relay == "" {
 		return control
 	}
 	episode := relayvote.SecondsOver(q.Episode)

@@ -18,9 +18,12 @@ const (
 	fewMarks = 20_000
 )
 
+// searchesCohorts reports whether a control is corrected by the cohorts' faults.
+func (o *others) searchesCohorts() bool { return o.cohorts != nil && o.relays != nil && o.gap == nil }
+
 // searchAhead makes the first search for cohorts of each of some controls. Between regions each takes long round trips, so they go together.
 func (o *others) searchAhead(questions []relayvote.Question) error {
-	if o.cohorts == nil || o.relays == nil || o.gap != nil || len(questions) < 2 {
+	if !o.searchesCohorts() || len(questions) < 2 {
 		return nil
 	}
 	questions = slices.DeleteFunc(slices.Clone(questions), func(q relayvote.Question) bool { return len(o.scopesOf(q)) == 0 })

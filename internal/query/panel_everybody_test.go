@@ -29,7 +29,8 @@ type viewers struct {
 func allIn(r runs) func(int) runs { return func(int) runs { return r } }
 
 // addRoom adds a host on the relay "well", whose uplink fails at some times, and some crowds. It returns the last viewer of each.
-func addRoom(rooms *offline.Rooms, id string, seconds int64, uplink runs, hostsTags report.Tags, crowds ...viewers) (askers []string) {
+func addRoom(rooms *offline.Rooms, id string, uplink runs, hostsTags report.Tags, crowds ...viewers) (askers []string) {
+	const seconds = 120
 	m, i := meeting{senders: 1, seconds: seconds, noCameras: true, uplink: map[int]runs{0: uplink}, downlink: map[int]runs{}}, 0
 	for _, c := range append([]viewers{{people: 1, relay: "well", to: seconds, tags: hostsTags}}, crowds...) {
 		for n := range c.people {
@@ -76,19 +77,19 @@ func TestOneFaultHasOneCountOverItsWholeLength(t *testing.T) {
 		incidents int
 	}{
 		"a relay's, while people come and go": {span: seconds(60, 110), hit: 110, incidents: 1, fill: func(rooms *offline.Rooms) []string {
-			return addRoom(rooms, "1", 120, nil, "", viewers{60, "bad", 0, 120, allIn(long), ""}, viewers{30, "bad", 85, 120, allIn(long), ""}, viewers{20, "bad", 0, 32, allIn(long), ""}, healthy)[:2]
+			return addRoom(rooms, "1", nil, "", viewers{60, "bad", 0, 120, allIn(long), ""}, viewers{30, "bad", 85, 120, allIn(long), ""}, viewers{20, "bad", 0, 32, allIn(long), ""}, healthy)[:2]
 		}},
 		"a sender's, while people come and go": {span: seconds(20, 110), hit: 140, incidents: 1, fill: func(rooms *offline.Rooms) []string {
-			return addRoom(rooms, "1", 120, long, "", healthy, viewers{people: 30, relay: "other", to: 120}, viewers{people: 30, relay: "well", from: 85, to: 120}, viewers{people: 20, relay: "well", to: 32})[:2]
+			return addRoom(rooms, "1", long, "", healthy, viewers{people: 30, relay: "other", to: 120}, viewers{people: 30, relay: "well", from: 85, to: 120}, viewers{people: 20, relay: "well", to: 32})[:2]
 		}},
 		"a relay that fails them in turn": {span: seconds(60, 92), hit: 200, fill: func(rooms *offline.Rooms) []string {
-			return addRoom(rooms, "1", 120, nil, "", viewers{100, "bad", 0, 120, inTurn, ""}, viewers{100, "bad", 0, 120, func(n int) runs { return inTurn(n + 100) }, ""}, healthy)[:2]
+			return addRoom(rooms, "1", nil, "", viewers{100, "bad", 0, 120, inTurn, ""}, viewers{100, "bad", 0, 120, func(n int) runs { return inTurn(n + 100) }, ""}, healthy)[:2]
 		}},
 		"a relay that only other rooms convict": {span: seconds(30, 60), hit: 16, incidents: 1, fill: func(rooms *offline.Rooms) []string {
 			for n := range 12 {
-				addRoom(rooms, fmt.Sprint("other-", n), 120, nil, "", viewers{4, "bad", 0, 120, allIn(brief), ""}, viewers{people: 3, relay: "well", to: 120})
+				addRoom(rooms, fmt.Sprint("other-", n), nil, "", viewers{4, "bad", 0, 120, allIn(brief), ""}, viewers{people: 3, relay: "well", to: 120})
 			}
-			return addRoom(rooms, "1", 120, nil, "", viewers{8, "bad", 0, 120, allIn(brief), ""}, viewers{8, "bad", 0, 120, allIn(brief), ""}, viewers{people: 60, relay: "bad", to: 120}, healthy)[:2]
+			return addRoom(rooms, "1", nil, "", viewers{8, "bad", 0, 120, allIn(brief), ""}, viewers{8, "bad", 0, 120, allIn(brief), ""}, viewers{people: 60, relay: "bad", to: 120}, healthy)[:2]
 		}},
 		"a sender's that is part of their provider's": {span: seconds(30, 60), hit: 62, fill: func(rooms *offline.Rooms) []string {
 			for n := range 30 {
@@ -97,9 +98,9 @@ func TestOneFaultHasOneCountOverItsWholeLength(t *testing.T) {
 				if n%3 == 0 {
 					uplink, tags = brief, provider
 				}
-				addRoom(rooms, fmt.Sprint("other-", n), 120, uplink, tags, viewers{1, relay, 0, 120, allIn(brief), provider}, viewers{people: 4, relay: relay, to: 120, tags: report.NewTags(map[string]string{"network": "AS64501"})})
+				addRoom(rooms, fmt.Sprint("other-", n), uplink, tags, viewers{1, relay, 0, 120, allIn(brief), provider}, viewers{people: 4, relay: relay, to: 120, tags: report.NewTags(map[string]string{"network": "AS64501"})})
 			}
-			return addRoom(rooms, "1", 120, brief, provider, viewers{2, "well", 0, 120, nil, provider}, healthy)
+			return addRoom(rooms, "1", brief, provider, viewers{2, "well", 0, 120, nil, provider}, healthy)
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -142,7 +143,7 @@ func (withPanel) PanelFrom() int { return 20 }
 func TestEverybodyIsCountedThoughTheTicketsSpanGoesOn(t *testing.T) {
 	t.Parallel()
 	rooms := offline.New(offline.Options{})
-	victim := addRoom(rooms, "1", 120, runs{{20, 26}}, "", viewers{people: 60, relay: "well", to: 120})[0]
+	victim := addRoom(rooms, "1", runs{{20, 26}}, "", viewers{people: 60, relay: "well", to: 120})[0]
 	for watermark, want := range map[int64]verdict.Status{at(40): verdict.Provisional, at(115): verdict.Final} {
 		open := tampered{rooms, func(_ *scan.Question, a *scan.Answer) error {
 			a.Watermark = watermark

@@ -38,14 +38,14 @@ func (w *Workload) exactly(ctx context.Context, e *record.Event) *record.Event {
 const heldFor = 10 * time.Second
 
 // hold asks to wait until the verdict is no longer provisional or, if since is set, has another digest than that.
-func (w *Workload) hold(ctx context.Context, node string, r *room, q record.Question, since string) *record.Event {
+func (w *Workload) hold(ctx context.Context, node string, r *room, q record.Question, since string) {
 	e, query := r.event(record.Ticket, node), spanQuery(q)
 	e.Question, e.Wait, e.Since = q, heldFor.Milliseconds(), since
 	query.Set("wait", fmt.Sprint(e.Wait))
 	if since != "" {
 		query.Set("since", since)
 	}
-	return w.verdict(ctx, e, "/v1/rooms/"+r.id+"/verdict?"+query.Encode())
+	w.verdict(ctx, e, "/v1/rooms/"+r.id+"/verdict?"+query.Encode())
 }
 
 // follow has a question held at some process in both ways, as a console and a desk do.
