@@ -80,3 +80,12 @@ The CPU of three nodes for a provisional ticket on a call of four, in ms, less t
 | is settled by other rooms, among 1,000 | 2.58, 2.71, 2.58 | 2.48, 2.25, 2.65 |
 | the same question again and again, among 1,000 | 1.18, 1.25, 1.31 | 2.50, 2.48, 2.43 |
 
+A small storm (`bench --storm --keynote 4000 --participants 5000 --tickets 900 --backfill 2m --duration 150s --slice 15s --pack 20`) ran once on each build for each of two seeds. The new build has this release's other changes too.
+
+| seeds 711 and 712 | 5.0.0 | now |
+| --- | --- | --- |
+| the servers' cores | 0.62, 0.42 | 0.58, 0.44 |
+| right at once | 99.64, 99.68% | 99.65, 99.47% |
+| calls refused | none | none |
+
+It was not measured at full size.

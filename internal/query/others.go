@@ -194,6 +194,10 @@ func (o *others) totalsFor(accused relayvote.Want, rest beside) changedVotes {
 		totals.now = relayvote.WithOneWitnessAhead(on.relay, accused.Seconds, totals.now, rooms.now)
 		totals.then = relayvote.WithOneWitnessAhead(on.relay, accused.Seconds, totals.then, rooms.then)
 	}
+	if !rest(accused).Pooled {
+		totals.now = append(totals.now, relayvote.SizesOf(rooms.now, accused.Seconds))
+		totals.then = append(totals.then, relayvote.SizesOf(rooms.then, accused.Seconds))
+	}
 	return totals
 }
 
