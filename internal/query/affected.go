@@ -111,10 +111,11 @@ func (d *Service) AffectedInSteps(ctx context.Context, i *incident.Incident, ste
 	if err := reading.Wait(); err != nil {
 		return nil, err
 	}
-	// A room that only had some other trouble at the time has no say in the list's status.
+	// A room that only had some other trouble at the time has no say in the list's status. One that was on the relay may have had victims before it was revised.
 	all.Rooms = slices.DeleteFunc(all.Rooms, func(r AffectedRoom) bool {
 		_, isOwn := slices.BinarySearch(search.own, r.Room)
-		return !isOwn && len(r.People) == 0
+		mayHaveChanged := search.onRelay[r.Room] && r.status == verdict.Revised
+		return !isOwn && !mayHaveChanged && len(r.People) == 0
 	})
 	if all.Status == verdict.Provisional {
 		return all, nil

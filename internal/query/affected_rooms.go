@@ -29,6 +29,8 @@ type roomSearch struct {
 	own []string
 	// rooms has those that votes have named, and late those of them that reported behind the relay's watermark.
 	rooms, late map[string]bool
+	// onRelay has, of a relay's incident, the rooms that had anybody on that relay.
+	onRelay map[string]bool
 }
 
 // findRooms is a listing's first step.
@@ -51,6 +53,9 @@ func (l *listing) findRooms(ctx context.Context) (_ *roomSearch, err error) {
 	}
 	if err == nil {
 		err = s.addVoteless(ctx, blamed)
+	}
+	if blamed.Relay != "" {
+		s.onRelay = maps.Clone(s.rooms)
 	}
 	if err == nil && !blamed.Inbound {
 		err = s.addAudiences(ctx, blamed.Span)

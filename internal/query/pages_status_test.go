@@ -5,9 +5,12 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/incident"
 	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/query"
+	"example.com/freezeframe/internal/query/offline"
+	"example.com/freezeframe/report"
 )
 
 // A final may have been given before the late report, which now leads to a relay that is still open.
@@ -80,6 +83,42 @@ func TestASummaryIsNotFinalWhileALongReportOnItCanStillBeInTime(t *testing.T) {
 		}}
 		if got := orPanic(query.New(behind, rooms.End).Summary(t.Context(), "1", m.span())); got.Status != want {
 			t.Errorf("with the watermark %d s beyond it, the summary is %s", passed, got.Status)
+		}
+	}
+}
+
+func TestAWholeEventsSummarySaysThatItsFirstMinutesAreExpiring(t *testing.T) {
+	m := meeting{people: 4, senders: 1, seconds: 400}
+	rooms := m.rooms()
+	for expired, want := range map[int64]verdict.Status{-1000: verdict.Final, -200: verdict.Revised} {
+		aging := tampered{rooms, func(_ *scan.Question, a *scan.Answer) error {
+			a.Expired = at(expired)
+			return nil
+		}}
+		got := orPanic(query.New(aging, rooms.End).Summary(t.Context(), "1", clock.Always))
+		if got.Status != want || got.CutFrom.Empty() != (want == verdict.Final) {
+			t.Errorf("%d s before its expiry, the summary is %s, and covers %v of %v", -expired, got.Status, got.Span, got.CutFrom)
+		}
+	}
+}
+
+// Only the host was on the relay, so the room is not among the incident's own, and its late reports may have taken a row away.
+func TestAListIsRevisedWithARoomThatHasOnlyASenderOnTheRelay(t *testing.T) {
+	mic := report.Sent{Track: "mic", Kind: report.Audio, Packets: report.N(50), Lost: report.N(0)}
+	rooms := offline.New(offline.Options{})
+	addStay(rooms, "1", 0, 0, 90, func(r *report.Report, _ int64) { r.Sent = []report.Sent{mic} })
+	addStay(rooms, "1", 1, 0, 90, func(r *report.Report, _ int64) {
+		r.Relay, r.Received = "other", []report.Received{receivedOf(0, mic, false)}
+	})
+	fault := incident.Incident{Blame: verdict.Blame{Side: verdict.Relay, Culprit: "r"}, Start: at(35), End: at(45), Status: verdict.Final}
+	for late, want := range []verdict.Status{verdict.Final, verdict.Revised} {
+		source := tampered{rooms, func(_ *scan.Question, a *scan.Answer) error {
+			a.Late = late
+			return nil
+		}}
+		d := query.New(tamperedVotes{source, rooms, func(*query.Votes) {}}, rooms.End)
+		if got := orPanic(d.Affected(t.Context(), &fault)); got.Status != want {
+			t.Errorf("with %d late reports, the list is %+v", late, got)
 		}
 	}
 }

@@ -4,12 +4,13 @@ import (
 	"context"
 
 	"example.com/freezeframe/internal/diagnosis/timeline"
+	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 )
 
 // Summary tells how an event went. The span's ends may be those of clock.Always.
 func (d *Service) Summary(ctx context.Context, room string, span clock.Span) (*timeline.Summary, error) {
-	span, cutFrom, err := d.eventSpan(ctx, room, span)
+	span, cutFrom, expiring, err := d.eventSpan(ctx, room, span)
 	if err != nil {
 		return nil, err
 	}
@@ -42,32 +43,36 @@ func (d *Service) Summary(ctx context.Context, room string, span clock.Span) (*t
 	if err != nil {
 		return nil, err
 	}
+	if expiring && summary.Status == verdict.Final { // The same question has had a final with more in it.
+		summary.Status = verdict.Revised
+	}
 	return summary, nil
 }
 
 // eventSpan cuts a span that is too long for a summary down to the time in which the room was in use.
 // If that is still too long, an end that was left open gives way, and cutFrom is what it was before.
-func (d *Service) eventSpan(ctx context.Context, room string, asked clock.Span) (span, cutFrom clock.Span, _ error) {
+// So it is if the room's first minutes are left out because they are expiring.
+func (d *Service) eventSpan(ctx context.Context, room string, asked clock.Span) (span, cutFrom clock.Span, expiring bool, _ error) {
 	if asked.Length() <= timeline.MaxLength {
-		return asked, cutFrom, nil
+		return asked, cutFrom, false, nil
 	}
-	extent, err := d.Extent(ctx, room)
+	extent, whole, err := d.extents(ctx, room)
 	if err != nil {
-		return asked, cutFrom, err
+		return asked, cutFrom, false, err
 	}
 	span = asked.Intersect(extent)
-	if span.Length() > timeline.MaxLength {
-		cutFrom = span
+	if all := asked.Intersect(whole); all.Length() > min(span.Length(), timeline.MaxLength) {
+		cutFrom = all
 	}
 	switch {
 	case span.Empty() && asked.From >= extent.To:
-		return clock.Instant(asked.From), cutFrom, nil
+		return clock.Instant(asked.From), cutFrom, false, nil
 	case span.Empty():
-		return clock.Instant(asked.To - 1), cutFrom, nil
+		return clock.Instant(asked.To - 1), cutFrom, false, nil
 	case asked.From == clock.Always.From:
 		span.From = max(span.From, span.To-timeline.MaxLength)
 	case asked.To == clock.Always.To:
 		span.To = min(span.To, span.From+timeline.MaxLength)
 	}
-	return span, cutFrom, nil
+	return span, cutFrom, span.From == extent.From && extent.From > max(whole.From, asked.From), nil
 }

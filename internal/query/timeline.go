@@ -280,17 +280,24 @@ func (d *Service) Moment(ctx context.Context, room string, at int64) (*timeline.
 
 // Extent returns the time from a room's first join to its latest report, as far as it has come and is kept.
 func (d *Service) Extent(ctx context.Context, room string) (clock.Span, error) {
+	kept, _, err := d.extents(ctx, room)
+	return kept, err
+}
+
+// extents also returns the whole, with the time that has expired or is about to.
+func (d *Service) extents(ctx context.Context, room string) (kept, whole clock.Span, _ error) {
 	opened, err := d.open(ctx, room)
 	if err != nil {
-		return clock.Span{}, err
+		return kept, whole, err
 	}
 	answer, err := opened.Ask(ctx, &scan.Question{Extent: true})
 	if err != nil {
-		return clock.Span{}, err
+		return kept, whole, err
 	}
 	// One wild timestamp must not move the view away from the room.
 	to := max(answer.Extent.From+1, min(answer.Extent.To, d.now().UnixMilli()+1))
-	return clock.Span{From: max(answer.Extent.From, min(answer.Expired+timeline.DefaultLength, to-1)), To: to}, nil
+	whole = clock.Span{From: answer.Extent.From, To: to}
+	return clock.Span{From: max(whole.From, min(answer.Expired+timeline.DefaultLength, to-1)), To: to}, whole, nil
 }
 
 // Episodes lists a room's shared episodes. The span has the defaults of a View's.

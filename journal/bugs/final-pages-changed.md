@@ -10,4 +10,8 @@
 
 **Test.** `TestASummaryAndAListAreRefusedOnceTheOtherRoomsHaveExpired` and `TestASummaryIsNotFinalWhileALongReportOnItCanStillBeInTime`.
 
+**Two more.** An independent test of that fix found two older ways. A summary with no `from` lost its first minutes as they neared expiry, and now has `cut_from` and is `revised` (`TestAWholeEventsSummarySaysThatItsFirstMinutesAreExpiring`). And a relay's list lost the rows of a room that had only a sender on the relay, when late reports cleared it (`TestAListIsRevisedWithARoomThatHasOnlyASenderOnTheRelay`).
+
+**What is left.** If such a room is erased, or the incident is a cohort's, the rows go and the list stays `final`. The votes name no cohort for those who only send, so every late room in the fleet would revise a cohort's list.
+
 **Cost.** They turn final 29 s later.

@@ -20,7 +20,7 @@ const (
 type Summary struct {
 	Room string `json:"room"`
 	clock.Span
-	// CutFrom is all the room's time that was asked for, if that is too long and the Span is only a part of it.
+	// CutFrom is all the room's time that was asked for, if that is too long or is expiring, and the Span is only a part of it.
 	CutFrom   clock.Span     `json:"cut_from,omitzero"`
 	Status    verdict.Status `json:"status"`
 	Watermark int64          `json:"watermark"`

@@ -1315,7 +1315,7 @@ components:
             room: {type: string}
             from: {$ref: "#/components/schemas/Time"}
             to: {$ref: "#/components/schemas/Time"}
-            cut_from: {allOf: [{$ref: "#/components/schemas/Span"}], description: "All the room's time that was asked for, if the summary covers only 4 hours of it."}
+            cut_from: {allOf: [{$ref: "#/components/schemas/Span"}], description: "All the room's time that was asked for, if the summary covers only 4 hours of it, or leaves out what is expiring."}
             status: {type: string, enum: [provisional, final, revised]}
             watermark: {type: integer, format: int64}
             people: {type: integer, description: The participants who reported in the span.}
