@@ -162,7 +162,7 @@ func (r run) suffer(ctx context.Context, binary string, events *record.Writer) (
 	if err != nil {
 		return errors.Join(err, cluster.Stop())
 	}
-	var upgrading atomic.Bool
+	var upgrading, dropsRemarks atomic.Bool
 	if r.oldBinary != "" {
 		if err := cluster.TrustOldWebhook(ctx, receiver.Trust); err != nil {
 			return errors.Join(err, cluster.Stop())
@@ -170,9 +170,11 @@ func (r run) suffer(ctx context.Context, binary string, events *record.Writer) (
 		// The calm lets the old release give final verdicts, and seal history.
 		r.schedule = slices.Concat([]string{rig.Calm, rig.Upgrade}, r.schedule)
 		upgrading.Store(config.FirstRelease)
+		dropsRemarks.Store(!config.Rolls)
 	}
 	load := workload.Start(ctx, workload.Config{
-		URLs: cluster.URLs, Edges: cluster.EdgeURLs, Keynotes: true, Shapes: r.shapes, WideURL: cluster.EdgeURL(), Seed: r.seed, Lateness: lateness, Retention: retention, Record: events, Upgrading: &upgrading, Receiver: receiver, Archived: r.archive, Far: r.roundTrip > 0, Apps: apps,
+		URLs: cluster.URLs, Edges: cluster.EdgeURLs, Keynotes: true, Shapes: r.shapes, WideURL: cluster.EdgeURL(), Seed: r.seed, Lateness: lateness, Retention: retention, Record: events, Upgrading: &upgrading,
+		DropsRemarks: &dropsRemarks, Receiver: receiver, Archived: r.archive, Far: r.roundTrip > 0, Apps: apps,
 		BackendKey: cluster.Keys["backend"], AgentKey: cluster.Keys["agent"], OperatorKey: cluster.Keys["operator"],
 	})
 	if r.grown {
@@ -195,6 +197,7 @@ func (r run) suffer(ctx context.Context, binary string, events *record.Writer) (
 		}
 		if name == rig.Upgrade {
 			upgrading.Store(false)
+			dropsRemarks.Store(false)
 		}
 	}
 	drained := load.Finish(ctx)

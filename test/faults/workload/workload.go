@@ -58,6 +58,8 @@ type Config struct {
 	Receiver *Receiver
 	// Upgrading is set while the cluster may hold processes of release 1.0.0. Until then, clients and agents keep to what that has.
 	Upgrading *atomic.Bool
+	// DropsRemarks is set while it may hold processes of a release before 5.0.0, which ignore a left_reason.
+	DropsRemarks *atomic.Bool
 }
 
 // Workload is the running clients.
@@ -125,7 +127,7 @@ func (l *list[T]) any(rng *rand.Rand) (item T) {
 // Idle returns a workload that plays only what it is told to. The caller must call Finish.
 func Idle(ctx context.Context, config Config) *Workload {
 	w := &Workload{Config: config, began: fmt.Sprint(record.Now() - 2*keynoteAge - marathonLength)}
-	w.Upgrading = cmp.Or(w.Upgrading, new(atomic.Bool))
+	w.Upgrading, w.DropsRemarks = cmp.Or(w.Upgrading, new(atomic.Bool)), cmp.Or(w.DropsRemarks, new(atomic.Bool))
 	ctx, w.abort = context.WithCancel(ctx)
 	w.live, w.finish = context.WithCancel(ctx)
 	w.ctx, w.http = ctx, w.newHTTP(w.CutOff.Load)
