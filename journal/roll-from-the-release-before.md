@@ -11,7 +11,11 @@ Every gate in `Apply` stays, as old logs must replay. Some 800 lines went, with 
 
 ## One release for each answer
 
-The changes to what a lane answers were read one by one. Stamps and a room's own votes are new fields, whose answers say who heeded them, so a ticket needs no steering. Only a toll is counted otherwise, as it reads sessions by the rules.
+The changes to what a lane answers were read one by one. Stamps and a room's own votes are new fields, whose answers say who heeded them, so a ticket needs no steering. 
+The count of late sessions has changed too, and at first seemed harmless. But a hearing whose first round finds nothing late starts again for as long as a later round does, and a large room's rounds go to different copies.
+So an upgraded lane counts them as 5.0.0 does until the version rises. That was found by reading, and was not reproduced on real processes.
+
+That leaves the toll, which reads sessions by the rules.
 
 | who asks for a toll | what happens | the other way, and why not |
 | --- | --- | --- |

@@ -205,6 +205,16 @@ func (l *Lane) Late(ends clock.Span) (count int) {
 	return l.lateReports.count(ends) + l.LateSessionsIn(ends)
 }
 
+// EndedLateSessionsIn counts the late sessions that LateSessionsIn leaves out because they had ended.
+func (l *Lane) EndedLateSessionsIn(ends clock.Span) (count int) {
+	for _, late := range l.lateSessions {
+		if ends.Overlaps(late.Missed) {
+			count++
+		}
+	}
+	return count - l.LateSessionsIn(ends)
+}
+
 // LateSessionsIn counts those sessions alone. One that is known to have ended before the span was not present in it. The lane must be whole.
 func (l *Lane) LateSessionsIn(ends clock.Span) (count int) {
 	for _, late := range l.lateSessions {
