@@ -33,7 +33,7 @@ verdict or error a line, as JSON, in the tickets' order. With --incidents it pri
 recording's incidents in their place, one a line, newest first.
 
 Both files are JSON Lines, plain or gzipped, and one of them may be - for standard input.
-A ticket is {"room", "participant", "from", "to"} or {"text", "tz"}.`,
+A ticket is {"room", "participant", "from", "to", "complaint"} or {"text", "tz"}, where "complaint" is optional.`,
 		Example: "  freezeframe diagnose testdata/captures/recording.jsonl.gz --tickets testdata/captures/tickets.jsonl",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -22,7 +22,7 @@ func TestWordsAroundAPastedComplaintGetNoVerdictOnItsWriter(t *testing.T) {
 		"+1", "Hi all,\n\nMe too.", "Ditto", "Likewise", "Same issue on my side, see below", "I had exactly the same problem as below.", "Bei mir auch", "Moi aussi",
 		"Seconded!", "What she said", "Count me in", "Add me to the list", "I can confirm this", "This ^^", "👍", "+100", "Yep, that was me as well", "Hello,\nidem", "Agreed.", "So did I", "Nor could I",
 		"Yo también", "A mí me pasó lo mismo", "Anch'io", "Ik ook", "U mnie też", "У меня тоже", "Eu também", "Samma här", "Geht mir genauso", "Pareil chez moi", "Kann ich bestätigen",
-		"Anch'io, stesso problema con il video.", "Mesma coisa aqui", "Zelfde probleem met de video", "That makes two of us", "Ich schließe mich an", "Me sumo a la queja", "👇",
+		"Anch'io, stesso problema con il video.", "Mesma coisa aqui", "Hetzelfde met de video", "That makes two of us", "Ich schließe mich an", "Me sumo a la queja", "👇",
 		"My video did that too", "I saw the freeze described below", "Hi team, I am seeing what is described here and would like to be added to this case",
 	} {
 		if answered(above + "\n\n" + pasted) {

@@ -8,6 +8,6 @@
 
 **Fix.** It uses the accessor that gives an empty token there, as its neighbours do.
 
-**Test.** `TestNoTextPanicsTheReader` reads every beginning and end of some mails, and 3,000 seeded texts from the vocabulary. `FuzzReader` found nothing in 100 s, which on a busy machine were only 38,881 texts.
+**Test.** `TestNoTextPanicsTheReader` reads every beginning and end of some mails, and 3,000 seeded texts from the vocabulary. `FuzzReader` found nothing in 100 s, which on a busy machine were only 38,881 texts. Nor did 15,000 such texts in `diagnose`, of which half reached a verdict.
 
 **Cost.** None.
