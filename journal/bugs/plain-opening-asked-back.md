@@ -10,4 +10,4 @@
 
 **Test.** `TestWordsAroundAPastedComplaintGetNoVerdictOnItsWriter`.
 
-**Cost.** A remark in unlisted words gets the first writer's verdict, as in 5.0.0. "I also have a problem." and "Have a nice day, Tom" are still asked back, as they can be read both ways.
+**Cost.** A remark in unlisted words gets the first writer's verdict, as in 5.0.0. "I also have a problem." and "Have a nice day, Tom" are still asked back, as they can be read both ways. `diagnose` on 60 tickets takes 0.45 and 0.46 s of CPU, and 0.47 s in 5.0.0.
