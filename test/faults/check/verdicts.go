@@ -1,6 +1,7 @@
 package check
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -138,7 +139,8 @@ func (r *room) lateStayEndedEarlier(revised, e *record.Event) bool {
 			continue
 		}
 		last := s.reports[len(s.reports)-1]
-		if last.end < e.Question.From-readsBefore+placeSlack && !last.mustShow(revised) && last.mayShow(e) {
+		saidSo := s.leftAt != 0 || bytes.Contains(last.text, []byte(`"last":true`))
+		if saidSo && last.end < e.Question.From-readsBefore+placeSlack && !last.mustShow(revised) && last.mayShow(e) {
 			return true
 		}
 	}
