@@ -32,10 +32,11 @@ With that mended there were still 12 kills: between two prunings the log made 1.
 - **Tracks times pages.** Six posts of 256 lossy tracks, a minute apart, still killed the nodes. Each troubled track has its own pages of 8 s in the windows, which the shard's bound left out, so that it was five times too low. The property test had missed that, as windows are made only on demand. The bound and the gateway's rate now both count tracks for each page, one request may overdraw only so far, and the test weighs the windows.
 - **Retries used the rate up.** A long backlog that got 503 in an outage paid for its pages at each try. A refusal by the cluster now gives them back.
 - **One participant with 250 sessions** still stalled a shard for 4.5 s. The search now begins with the session that had the last track.
+- **The charge for tracks was then too high.** A second test had a gallery of 98 tracks in a background tab deliver a backlog of six hours. It got 429 for 212 s, and its live reports were late. The gateway cannot see which tracks are troubled without decoding every row, so a page now costs one more for 32 tracks, and not for 8. With only that, the six posts took a node to 914 MiB, so one request's tracks have a bound of their own.
 
 ## Cost
 
-The gateway works out each report's corrected time once more. That was not measured by itself. A background tab can deliver about a day of reports at once, where it could deliver a month.
+The gateway works out each report's corrected time once more. That was not measured by itself. A background tab can deliver about a day of reports at once, or ten hours of a full gallery, where it could deliver a month. Live reports behind a longer backlog wait, and can be late.
 
 ## What is left
 

@@ -15,9 +15,11 @@ const (
 	// leapPages is what a page costs that has no neighbour. A long freeze leaves notes on the minutes before it, which neighbours share.
 	leapPages = 8
 	// Each troubled track has pages of its own in the windows. So many cost as much as one page of the rest.
-	tracksInPage = 8
+	tracksInPage = 32
 	// mostPagesAtOnce is how far one request may overdraw the burst. It is a full post of usual reports, however they lie.
 	mostPagesAtOnce = 1000 * (leapPages + 1)
+	// mostTrackPagesAtOnce is the same for the pages of all its tracks.
+	mostTrackPagesAtOnce = 50_000
 	// nearPages apart are the reports of a background tab.
 	nearPages = 2
 	// pagesInRun keeps a stream's run below that.
@@ -31,7 +33,7 @@ const (
 var errReachAtOnce = apierr.New(apierr.TooLarge, "these reports have too many tracks at too many different times: send fewer in one request")
 
 var errReach = apierr.New(apierr.RateLimited,
-	"this session's reports are scattered over too much time: the limit is %d hours of reports that adjoin, or %d that lie minutes apart", pagesBurst*32/3600, pagesBurst/leapPages)
+	"this session's reports are scattered over too much time: the limit is %d hours of reports that adjoin, or %d that lie minutes apart, and less with dozens of tracks", pagesBurst*32/3600, pagesBurst/leapPages)
 
 // reach is how many pages a session may still open.
 type reach struct {
@@ -71,11 +73,12 @@ func (r *recentlyOpened) open(relay uint32, page int64) (cost int) {
 
 // take charges for the pages that some runs open, and returns the charge. A session that is over its limit may go on in those that it has.
 func (r *reach) take(now time.Duration, runs []Run) (time.Duration, error) {
-	recent, cost := r.recent, 0
+	recent, cost, trackPages := r.recent, 0, 0
 	for i := range runs {
 		for _, page := range runs[i].pages {
 			if opened := recent.open(runs[i].Layout.relay, page); opened > 0 {
 				cost += opened + runs[i].Layout.received/tracksInPage
+				trackPages += runs[i].Layout.received
 			}
 		}
 	}
@@ -84,7 +87,7 @@ func (r *reach) take(now time.Duration, runs []Run) (time.Duration, error) {
 	}
 	owed, charge := max(time.Duration(r.fullAt.Load())-now, 0), time.Duration(cost)*pageTime
 	switch {
-	case cost > mostPagesAtOnce:
+	case cost > mostPagesAtOnce, trackPages > mostTrackPagesAtOnce:
 		return 0, errReachAtOnce
 	case owed >= pagesBurst*pageTime:
 		return 0, errReach

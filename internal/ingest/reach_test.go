@@ -64,6 +64,17 @@ func TestRetriesInAnOutageUseUpNoneOfTheLimitOnScatteredReports(t *testing.T) {
 }
 
 func TestNoBacklogMeetsTheLimitOnScatteredReports(t *testing.T) {
+	t.Run("eight hours of a gallery in the background", func(t *testing.T) {
+		run(t, ingest.Options{}, func(r rig) {
+			for first := 0; first < 8*60; first += 15 {
+				gallery := watching(first, 15, 98, func(_, track int) int { return track })
+				for i, one := range spaced(first, len(gallery), 60_000) {
+					gallery[i].T, gallery[i].Clock = one.T, nil
+				}
+				r.want(r.save(anna, gallery), "")
+			}
+		})
+	})
 	t.Run("twelve hours at once", func(t *testing.T) {
 		run(t, ingest.Options{}, func(r rig) {
 			for first := 0; first < 12*3600; first += 1000 {

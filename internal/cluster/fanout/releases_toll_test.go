@@ -125,7 +125,13 @@ func newMidUpgrade(ctx context.Context, t *testing.T, people int) *midUpgrade {
 }
 
 func (u *midUpgrade) summary(ctx context.Context, t *testing.T, at *fanout.Router) *timeline.Summary {
-	summary, err := patiently(ctx, func() (*timeline.Summary, error) { return query.New(at, time.Now).Summary(ctx, "talk", u.span) })
+	summary, err := patiently(ctx, func() (*timeline.Summary, error) {
+		summary, err := query.New(at, time.Now).Summary(ctx, "talk", u.span)
+		if err == nil && summary.OtherRoomsMissing { // A provisional one does not wait for a slow shard.
+			return nil, apierr.New(apierr.Unavailable, "the other rooms did not come in time")
+		}
+		return summary, err
+	})
 	noError(t, err)
 	return summary
 }

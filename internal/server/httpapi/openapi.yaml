@@ -52,7 +52,7 @@ info:
     | reports | a burst of some 50,000 usual ones, then about 200 a second |
     | bodies over 64 KiB | 32 MiB at once, and a burst of 512 MiB, then 4 MiB a second |
     | tracks and relays that are new to it | a burst of 4,096, then 16 a second, and 32,768 in one request |
-    | time that its reports cover | a burst of 22 hours, then 5 minutes a second. A report that is far from the one before counts as 4 minutes, and each 8 received tracks count the time once more. One request may cover 80 hours |
+    | time that its reports cover | a burst of 22 hours, then 5 minutes a second. A report that is far from the one before counts as 4 minutes, and each 32 received tracks count the time once more. One request may cover 80 hours, and 440 hours summed over its received tracks |
     | holes in its `seq`, dropped ranges included | 4,096 |
     | reports that have no time exchanges and lie next to a hole | 8,192 |
 
