@@ -76,7 +76,8 @@ func messagesOf(ctx context.Context, ticket Ticket, created time.Time) (messages
 }
 
 // readSitting joins the messages around the first that tells of a trouble, or else that gives a time, or else around the very first.
-// Their time is that of the first from there on which counts back from when it was written, as "just now" does, or else of that one.
+// Their time is that of the first from there on which counts back from when it was written, as "just now" does, or else of the last that tells
+// of a trouble or gives a time, since nothing after a ticket's time is judged.
 func (g *grievance) readSitting(messages []Message, now time.Time) {
 	first := slices.IndexFunc(messages, func(m Message) bool { return topicOf(g.Subject+"\n"+m.Text) == trouble })
 	// A message can take a while to be shown.
@@ -88,6 +89,12 @@ func (g *grievance) readSitting(messages []Message, now time.Time) {
 	sitting := slices.DeleteFunc(slices.Clone(messages), func(m Message) bool { return m.At.Sub(written).Abs() > oneSitting })
 	if i := slices.IndexFunc(sitting, func(m Message) bool { return !m.At.Before(written) && countsBack(m) }); i >= 0 {
 		written = sitting[i].At
+	} else {
+		for _, m := range sitting {
+			if topicOf(m.Text) == trouble || givesTime(m) {
+				written = later(written, m.At)
+			}
+		}
 	}
 	var lines []string
 	for _, m := range sitting {

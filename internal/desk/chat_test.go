@@ -311,3 +311,20 @@ func TestAnAsideTakesNoVerdictBack(t *testing.T) {
 		})
 	}
 }
+
+func TestAChatCountsAsWrittenWithItsLastWordsOnTheTrouble(t *testing.T) {
+	forEachVendor(t, func(r *rig) {
+		r.judge = func(apiclient.Ticket) (*verdict.Verdict, error) { return found(verdict.Viewer, verdict.Final), nil }
+		r.pass(time.Second)
+		id := r.File(desktest.Ticket{Customer: anna, Messaging: true, Body: "The video in room 7731 is a bit laggy"})
+		r.pass(25 * time.Second)
+		said := r.Now().UnixMilli()
+		r.Reply(id, "It froze completely at 20:14")
+		r.pass(25 * time.Second)
+		r.Reply(id, "Thanks")
+		r.pass(time.Hour)
+		if asked := r.questions(); asked[len(asked)-1].At != said {
+			r.t.Errorf("the cluster was asked %+v, of words from %d", asked, said)
+		}
+	})
+}

@@ -82,6 +82,7 @@ func TestATicketIsNotBlamedOnAFaultThatCameAfterIt(t *testing.T) {
 func TestATicketsSpanDoesNotDependOnTheReports(t *testing.T) {
 	const quoted = "From: Anna <anna@example.com>\n\n%s\n\nOn %s, Anna <anna@example.com> wrote:\n> Room 1 froze at 20:12."
 	sent := time.UnixMilli(at(0)).UTC().Format("Mon, 2 Jan 2006 at 15:04")
+	slowDate := time.UnixMilli(at(-5)).UTC().Format(time.RFC1123Z)
 	for _, ticket := range []struct {
 		text        string
 		written, to int64
@@ -92,6 +93,7 @@ func TestATicketsSpanDoesNotDependOnTheReports(t *testing.T) {
 		{"Anna, room 1, it froze at 20:12", at(3600), at(180)},
 		{"Anna, room 1, it froze at 20:12", 0, at(180)},
 		{fmt.Sprintf(quoted, "Any news?", sent), at(3600), at(60)},
+		{"From: Anna <anna@example.com>\nDate: " + slowDate + "\n\nRoom 1 froze at 20:12.", at(40), at(41)},
 	} {
 		for i, k := range []talk{{}, {edit: outage}} {
 			v, err := k.rooms(t).Service().Ask(t.Context(), ticket.text, "UTC", query.Options{At: ticket.written})

@@ -95,9 +95,11 @@ func TestAWholeEventsSummarySaysThatItsFirstMinutesAreExpiring(t *testing.T) {
 			a.Expired = at(expired)
 			return nil
 		}}
-		got := orPanic(query.New(aging, rooms.End).Summary(t.Context(), "1", clock.Always))
-		if got.Status != want || got.CutFrom.Empty() != (want == verdict.Final) {
-			t.Errorf("%d s before its expiry, the summary is %s, and covers %v of %v", -expired, got.Status, got.Span, got.CutFrom)
+		for _, asked := range []clock.Span{clock.Always, {From: clock.Always.From, To: at(20)}} {
+			got := orPanic(query.New(aging, rooms.End).Summary(t.Context(), "1", asked))
+			if got.Status != want || got.CutFrom.Empty() != (want == verdict.Final) {
+				t.Errorf("%d s before its expiry, the summary is %s, and covers %v of %v", -expired, got.Status, got.Span, got.CutFrom)
+			}
 		}
 	}
 }

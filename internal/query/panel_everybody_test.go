@@ -172,3 +172,13 @@ func TestAHostWhoSendsNoReportsIsComparedWithEverybody(t *testing.T) {
 		t.Errorf("it has a panel of %d, and compares %d: %s", v.Panel, v.Compared, v.Sentence)
 	}
 }
+
+func TestEverybodyLeavesOutThoseWhoJoinJustAfterTheFault(t *testing.T) {
+	t.Parallel()
+	rooms := offline.New(offline.Options{PanelFrom: 20, LaneSize: 50})
+	asker := addRoom(rooms, "1", runs{{25, 45}}, "", viewers{people: 60, relay: "well", to: 120}, viewers{people: 30, relay: "other", to: 120}, viewers{people: 20, relay: "well", from: 48, to: 120})[0]
+	v := orPanic(rooms.Service().Verdict(t.Context(), "1", asker, seconds(20, 60), query.Options{}))
+	if want := (verdict.Everybody{Affected: 90, Compared: 90, Status: verdict.Final}); v.Everybody == nil || *v.Everybody != want {
+		t.Errorf("everybody is %+v: %s", v.Everybody, v.Sentence)
+	}
+}

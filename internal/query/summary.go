@@ -68,7 +68,7 @@ func (d *Service) eventSpan(ctx context.Context, room string, asked clock.Span) 
 	case span.Empty() && asked.From >= extent.To:
 		return clock.Instant(asked.From), cutFrom, false, nil
 	case span.Empty():
-		return clock.Instant(asked.To - 1), cutFrom, false, nil
+		return clock.Instant(asked.To - 1), cutFrom, asked.Overlaps(whole), nil
 	case asked.From == clock.Always.From:
 		span.From = max(span.From, span.To-timeline.MaxLength)
 	case asked.To == clock.Always.To:

@@ -149,3 +149,24 @@ func TestASecondTabThatNeverConnectsCostsItsPersonNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestATabThatNeverConnectsCostsNothingBesideOneThatReportsOnceAMinute(t *testing.T) {
+	t.Parallel()
+	mic := report.Sent{Track: "mic", Kind: report.Audio, Packets: report.N(50), Lost: report.N(0)}
+	rooms := offline.New(offline.Options{})
+	addStay(rooms, "1", 0, 0, 180, func(r *report.Report, _ int64) { r.Sent = []report.Sent{mic} })
+	addStay(rooms, "1", 1, 70, 100, neverConnects)
+	hidden := report.Session{ID: "hidden", Participant: person(1), Role: report.Viewer, JoinedAt: at(0)}
+	orPanic(0, rooms.AddSession("1", &hidden))
+	for minute := range int64(3) {
+		end := at(60 * (minute + 1))
+		orPanic(0, rooms.AddReport("1", hidden.ID, &report.Report{
+			Seq: minute, T: end, Dur: report.N(60_000), Relay: "r", RTT: report.N(30), Connection: report.Connected, Hidden: report.True,
+			Clock:    []report.Exchange{{Sent: end - 20, Server: end - 10, Received: end}},
+			Received: []report.Received{{Track: "mic", From: person(0), Kind: report.Audio, Packets: report.N(3000), Lost: report.N(0), ConcealedMs: report.N(0)}},
+		}))
+	}
+	if summary := orPanic(rooms.Service().Summary(t.Context(), "1", clock.Span{From: at(0), To: at(180)})); summary.LostMs != 0 {
+		t.Errorf("the summary has %d ms lost", summary.LostMs)
+	}
+}

@@ -19,3 +19,5 @@
 **Tests.** `TestOneFaultHasOneCountOverItsWholeLength`, `TestEverybodyIsCountedThoughTheTicketsSpanGoesOn` and `TestACountThatFailsBacksOffAndBorrowsItsTicketsMemory`.
 
 **Cost.** Each process that hears the room's tickets reads everybody once for a fault, [as `affected.csv` does](../exact-lists.md), and again every ten minutes while it is asked. A sender's count used to come from its incident for nothing.
+
+An independent test of this fix found that `compared` also had those who joined in the seconds after the fault, which a list reads too. It now has only those who watched during it, or were hit (`TestEverybodyLeavesOutThoseWhoJoinJustAfterTheFault`).

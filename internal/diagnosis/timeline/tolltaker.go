@@ -143,7 +143,7 @@ func (t *tollTaker) otherSessions(lane Lane, one *ownAccount) (others []account.
 	if !slices.ContainsFunc(a.visits, idle) {
 		return nil, nil
 	}
-	ends := t.ends(a, one.of)
+	ends := t.ends(a, one.of).Cover(one.of.Widen(0, summary.LongestMs)) // A new tab sends the other to the background.
 	for _, slot := range slices.Backward(lane.Roster().Of(a.Participant)) {
 		stay := lane.Roster().Stay(slot)
 		if absent := stay.JoinedAt >= ends.To || stay.LeftAt != 0 && stay.LeftAt < ends.From; absent || slot == one.slot {
@@ -287,7 +287,9 @@ func (t *tollTaker) list(a *attendee, lost []clock.Span) {
 	if len(lost) > 0 {
 		t.toll.Victims = append(t.toll.Victims, Victim{Participant: a.Participant, Lost: lost})
 	}
-	if tookPart := len(lost) > 0 || a.watchedMs > 0; tookPart && t.Page != nil {
+	// The question's span goes on for a while after the fault, and who joins then was not spared.
+	watchedThen := slices.ContainsFunc(a.visits, func(v visit) bool { return v.streams != 0 && v.Widen(-summary.SeamMs, 0).Overlaps(t.Faults[0].Span) })
+	if tookPart := len(lost) > 0 || watchedThen; tookPart && t.Page != nil {
 		t.toll.People = append(t.toll.People, xxhash.Sum64String(a.Participant))
 	}
 }

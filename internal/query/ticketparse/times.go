@@ -18,6 +18,8 @@ const (
 	margin = 2 * time.Minute
 	// fastClock is how far, in ms, a time may lie after the ticket's writing and still be of that day.
 	fastClock = 5 * minute
+	// slowClock is how long, in ms, before its arrival a mail may be dated and have been sent at once.
+	slowClock = 2 * minute
 	// oneOccasion is the longest span, in ms, in which two times are read as one trouble.
 	oneOccasion = 15 * minute
 	// punctual is how far, in ms, from a meeting's start people join it.
@@ -32,6 +34,8 @@ type Times struct {
 	// written is in the agent's zone, and now is the time of asking.
 	written time.Time
 	now     int64
+	// arrived is the ticket's own time, whatever its mails say.
+	arrived time.Time
 	// followedUp is when the thread's newest message was written, which is later if the time is in one that it quotes.
 	followedUp time.Time
 	zones      map[Zone]*time.Location
@@ -47,7 +51,7 @@ type Span struct {
 
 // At ties w to the time at which the ticket was written, which is in the agent's zone. Load finds the zones that the text names.
 func (w *When) At(written, now time.Time, load func(Zone) (*time.Location, error)) (*Times, error) {
-	t := &Times{When: w, written: written, now: now.UnixMilli(), zones: map[Zone]*time.Location{}}
+	t := &Times{When: w, written: written, arrived: written, now: now.UnixMilli(), zones: map[Zone]*time.Location{}}
 	all := slices.Concat(w.options, w.asides)
 	for _, header := range [...]*option{w.sent, w.newestSent} {
 		if header != nil {
@@ -113,6 +117,10 @@ func (t *Times) UpToWriting(span clock.Span, dated bool) clock.Span {
 	// A span that begins later than a quoted mail is one that a newer mail may tell of.
 	if span.From < t.written.Truncate(time.Minute).UnixMilli() && t.written.Before(written) {
 		written = t.written
+	}
+	// A mail is dated by its writer's clock, and the ticket by a better one.
+	if sentAtOnce := dated && t.arrived.Sub(written).Milliseconds() <= slowClock; sentAtOnce {
+		written = t.arrived
 	}
 	if end := endOfWriting(written); span.From < end && (dated || written.UnixMilli() != t.now) {
 		span.To = min(span.To, end)

@@ -40,6 +40,9 @@ func (r onePageATry) UnlistedSessions(ctx context.Context, room string, after *c
 }
 
 func TestEachTryAtErasingALargeRoomGoesOnFromTheLast(t *testing.T) {
+	if testing.Short() {
+		t.Skip("its 55,000 sessions take a minute under the race detector")
+	}
 	t.Parallel()
 	source := start(t, 1, node.Config{})
 	backup := source.backupFile()
