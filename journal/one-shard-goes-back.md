@@ -31,24 +31,44 @@ A backup's shards are cut at different moments too, but the freeze keeps rooms f
 | mend only after a vouch that is known to lose data | A false vouch loses data too, and nobody knows |
 | **mend at the start of every era** | Chosen. The era is in each entry's term, so every copy begins it at the same entry, with no command to race against |
 
-A true vouch must restore service even if another shard stays down. So a shard serves after one try, and goes on asking the shard that it missed. If the vouch was false and the room has been made anew by then, the lane can no longer be listed, as its name has the old home's id. It is removed, and its clients renew their tokens. Renaming it would save its reports, but lanes' names are read without locks throughout, and its sessions may have a second place by then. A vouch that is known to lose data waits for every shard, so this cannot happen there.
-
 A home can also meet lanes of a later room than the one that it has. That proves that its own was erased in the lost entries, so it erases that and takes the later one. The repeat of the erasure then leaves the tombstone. Erasures wait until the home has heard all shards, or their sweep would take the later room's lanes for leftovers.
+
+## While another shard is down
+
+A true vouch must restore service even if another shard stays down. So a shard serves after one try, and goes on asking the shard that it missed. But it cannot tell a true vouch from a false one, and the missed shard may hold any lane of any room.
+
+| option | why not, or why |
+| --- | --- |
+| serve everything, and give up the lanes that no longer fit | My first design. An independent test lost 10 lanes of sound shards with it, and had 24 sessions doubled |
+| hold the shard until all are heard | Safe, but one shard that is down takes every vouched one with it |
+| wait only if the shard of the room's next lane is unheard | A guess again: a lost panel lane or a growth moves the later lanes |
+| **give out nothing that an unheard lane may have** | Chosen |
+
+That comes to four rules, in shard/unheard.go.
+
+- No lane is listed or disowned until every shard is heard. A room that is seen to lack sessions answers 503 meanwhile.
+- A session that the home does not know waits, unless its `joined_at` is later than the vouch. One without `joined_at` may be a repeat, so it waits too.
+- A newcomer goes only into the home lane, so no lane number is given out. A home that is made anew is then in no lane's name, and takes the lost home's id when its lanes turn up.
+- A room is not passed to a home that was added after the lost entries began.
+
+Reports, renewals of known sessions, tickets, and newcomers to small rooms go on. A lane is now disowned only if all shards are heard and its room has been erased or replaced.
 
 ## Wrong turns
 
+I wrote that a vouch which is known to lose data could disown nothing, as it waits for every shard. It did wait, but listed lanes on each try, and guessed the places of those in between.
 I first had a shard that went back check each of its own further lanes against its home. The repeat's sweep does that already, once it no longer stops early.
 A node with a damaged file was first to abstain for 30 s. If all files were damaged, the shard then served with nothing repeated. Such a node now takes any held shard for one that lost data.
 
 ## Cost
 
 No report or ticket does more work, but for one atomic load in each read and one comparison for each entry. A further lane's head has two more times.
-After any vouch a shard serves up to 0.1 s and one round of calls later, 1 s more if a copy's node hangs, and 5 s more if another shard is down. It sends nothing for lanes that had no registration in the minute before the lost entries or since.
+After any vouch a shard serves up to 0.1 s and one round of calls later, 1 s more if a copy's node hangs, and 5 s more if another shard is down. While that shard stays down, the registrations above wait for it, also after a true vouch. It sends nothing for lanes that had no registration in the minute before the lost entries or since.
 The lanes that are made after a vouch or a restore have ids of six or seven bytes in place of one to three, in parts of about 96.
 
 ## What is left
 
 A vouch before the upgrade to cluster version 8 is complete is not mended, as 5.0.0 applies the same log.
+A session whose `joined_at` lay more than 5 s ahead at a false vouch passes for a newcomer. If its lane is on a shard that is down, a repeat gives it a second place in the home lane: `TestASessionThatWasRegisteredLongBeforeItJoinsKeepsItsPlaceOnAnUnheardShard`.
 If all founding shards go back together, as among three nodes, none remembers a sign-out that only the lost copies had.
 
 If a false vouch revives an erased room and a later meeting joins it, the repeat takes only the erased meeting's names. Its sessions and reports share a lane, and so windows and votes, with the later one's. Parting them would mean giving every room a new lane for its first newcomer after any vouch, true ones included, as 3.0.0 did after a restore. I did not build that. `TestAMeetingThatAFalseVouchRevivedGoesThoughALaterOneHasJoinedIt` shows the case.

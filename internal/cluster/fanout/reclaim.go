@@ -14,7 +14,6 @@ import (
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/cluster/shard/command"
-	"example.com/freezeframe/internal/cluster/shard/eraser"
 	"example.com/freezeframe/internal/lib/apierr"
 )
 
@@ -28,7 +27,7 @@ const (
 )
 
 // Reclaim gives a shard, at the start of an era, what the others hold for it: its rooms' further lanes, and the sign-outs.
-// If it fails, it has still done that for the shards in reach. It is safe to repeat.
+// While a shard is unheard, it lists and disowns no lane, and only has the rooms wait that are seen to lack some. It is safe to repeat.
 func (r *Router) Reclaim(ctx context.Context, id uint32, era shard.Era) error {
 	holdings := make([]shard.Holdings, r.cluster.Shards())
 	unheard := forEachShard(len(holdings), func(other uint32) (err error) {
@@ -53,58 +52,44 @@ func (r *Router) Reclaim(ctx context.Context, id uint32, era shard.Era) error {
 		}
 	}
 	for _, lanes := range rooms {
-		work.Go(func() error { return r.reclaimRoom(ctx, id, lanes, era.Held) })
+		work.Go(func() error { return r.reclaimRoom(ctx, id, lanes, unheard != nil) })
 	}
 	return errors.Join(unheard, work.Wait())
 }
 
-// reclaimRoom takes the lanes of all the rooms that have had one id. held says that none can have been made since the vouch.
-func (r *Router) reclaimRoom(ctx context.Context, home uint32, lanes []command.FurtherLane, held bool) (err error) {
+// reclaimRoom takes the lanes of all the rooms that have had one id. early is as in a command.Reclaim.
+func (r *Router) reclaimRoom(ctx context.Context, home uint32, lanes []command.FurtherLane, early bool) error {
 	// The rooms come in the order in which their home made them, so each replaces the one before.
 	slices.SortFunc(lanes, func(a, b command.FurtherLane) int {
 		return cmp.Or(cmp.Compare(a.Name.Home, b.Name.Home), cmp.Compare(a.Name.Number, b.Name.Number))
 	})
-	var moved bool
-	if !held {
-		moved, err = r.hasAnotherHome(ctx, lanes[0].Name.Room, home)
-	}
-	for i := 0; i < len(lanes) && err == nil; i++ {
-		lane, listed := &lanes[i], false
-		if !moved {
-			listed, err = r.reclaimLane(ctx, home, lane)
-		}
-		if !listed && err == nil {
+	for _, lane := range lanes {
+		outdated, err := r.reclaimLane(ctx, home, &command.Reclaim{FurtherLane: lane, Early: early})
+		if outdated && !early && err == nil {
 			slog.Warn("a room has gone on without a lane that a vouch made its home forget, so the lane's reports are given up", "shard", lane.Shard, "lane", lane.Name.Number)
 			err = r.tellInTime(ctx, lane.Shard, command.KindDisown, &lane.Name)
 		}
+		if err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
-func (r *Router) reclaimLane(ctx context.Context, home uint32, lane *command.FurtherLane) (listed bool, _ error) {
-	sessions, err := readInTime[[]uint64](ctx, r, lane.Shard, sessionHashesMethod, lane.Name)
-	if err != nil {
+func (r *Router) reclaimLane(ctx context.Context, home uint32, c *command.Reclaim) (outdated bool, err error) {
+	c.Sessions, err = readInTime[[]uint64](ctx, r, c.Shard, sessionHashesMethod, c.Name)
+	if err != nil || len(c.Sessions) == 0 {
 		return false, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, reclaimStep)
 	defer cancel()
-	result, err := r.propose(ctx, home, command.KindReclaim, &command.Reclaim{FurtherLane: *lane, Sessions: sessions})
-	return !result.Outdated, err
-}
-
-func (r *Router) hasAnotherHome(ctx context.Context, room string, home uint32) (bool, error) {
-	m, _ := r.cluster.Map()
-	for _, other := range slices.DeleteFunc(homes(m, room), func(id uint32) bool { return id == home }) {
-		standing, err := readInTime[eraser.Standing](ctx, r, other, standingMethod, eraser.StandingQuestion{Room: room})
-		if err != nil || standing.Room.Lanes > 0 {
-			return true, err
-		}
-	}
-	return false, nil
+	result, err := r.propose(ctx, home, command.KindReclaim, c)
+	return result.Outdated, err
 }
 
 // Mended tells a shard that a step of that work is done.
 func (r *Router) Mended(ctx context.Context, id uint32, c *command.Mended) error {
+	c.Now = r.cluster.TrustedNow()
 	return r.tellInTime(ctx, id, command.KindMended, c)
 }
 

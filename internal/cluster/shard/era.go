@@ -16,6 +16,7 @@ import (
 //   - The owners of its votes are told that all of those may have changed.
 //   - It takes no registration at a room's home and shows nothing, until its leader has asked the other shards what they
 //     hold for it (reclaim.go), and the nodes have repeated the erasures that it may have lost.
+//   - If one of those is down, it goes on with what cannot depend on that one's answer (unheard.go).
 //
 // A restore needs only the first, as a backup's shards are cut together.
 
@@ -37,6 +38,10 @@ type Era struct {
 	Reclaiming, Held bool `cbor:",omitempty"`
 	// Latest rises with each era, also after a restore has set the Number back.
 	Latest uint64 `cbor:",omitempty"`
+	// NewFrom is a joined_at that no session of the lost entries has reached. It is 0 until that is known.
+	NewFrom int64 `cbor:",omitempty"`
+	// RoomShards is the setting at LostFrom. The lost entries can have made a room that belongs on a shard which was added since.
+	RoomShards int `cbor:",omitempty"`
 }
 
 // lostIDs is the lane ids that only a history which was given up can have given out.
@@ -89,9 +94,9 @@ func (s *Shard) NextEntry(index, era uint64) {
 func (s *Shard) beginEra() {
 	era := &s.counters.Settings.Era
 	if !era.Reclaiming {
-		era.LostFrom = s.counters.Timekeeper.LogTime.Now
+		era.LostFrom, era.RoomShards = s.counters.Timekeeper.LogTime.Now, s.counters.Settings.Cluster.RoomShards
 	}
-	era.Number, era.Reclaiming, era.Held = s.logEra, true, true
+	era.Number, era.Reclaiming, era.Held, era.NewFrom = s.logEra, true, true, 0
 	era.Latest = max(era.Latest+1, era.Number)
 	s.counters.LostIDs.SkipDue = true
 	s.publishSettings()
@@ -118,6 +123,9 @@ func (s *Shard) noteNewLog() {
 func (s *Shard) mended(c *command.Mended) (command.Result, error) {
 	if era := &s.counters.Settings.Era; era.Number == c.Era {
 		era.Reclaiming, era.Held = era.Reclaiming && !c.Reclaimed, era.Held && !c.Release
+		if era.NewFrom == 0 && c.Now != 0 {
+			era.NewFrom = c.Now + joinedAhead
+		}
 		s.publishSettings()
 	}
 	return command.Result{}, nil

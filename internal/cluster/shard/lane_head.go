@@ -48,6 +48,8 @@ type head struct {
 	Began int64 `cbor:",omitempty"`
 	// Regained is set in a home lane that takes the place of one that a vouch has lost.
 	Regained *regained `cbor:",omitempty"`
+	// Lacking is the Era.Latest in which a home learned that it has lost some of its room.
+	Lacking uint64 `cbor:",omitempty"`
 
 	// The rest is set only after a restore by a release before 4.0.0. See restored_by_release3.go.
 

@@ -71,8 +71,8 @@ func (s *Shard) locate(room string) (Location, error) {
 func (s *Shard) Locate(room string) (found Location, err error) {
 	err = s.read(func() error {
 		found, err = s.locate(room)
-		if found == Later && err == nil {
-			return s.Withheld() // It may yet find that it has lost the room.
+		if found == Later && err == nil && s.mayHaveLost(room) {
+			return errUnheard
 		}
 		return err
 	})

@@ -16,7 +16,7 @@ import (
 // A home that has gone back in time would leave those reports unread, and give their sessions a second place.
 // So it learns from the other shards which lanes have taken sessions since, and lists them again.
 
-// mostLanesSkipped is far more than a room can have on shards that are lost or out of reach. It bounds the work of one command.
+// mostLanesSkipped is far more than a room can have on shards that are lost. It bounds the work of one command.
 const mostLanesSkipped = 10_000
 
 // HoldingsQuestion names a shard, and a time after which it may have lost its log.
@@ -136,6 +136,14 @@ func (s *Shard) reclaim(c *command.Reclaim) (result command.Result, err error) {
 			unlisted = append(unlisted, key)
 		}
 	}
+	if c.Early {
+		if len(unlisted) > 0 {
+			s.change(home)
+			home.head.Lacking = s.Era().Latest
+			home.mu.Unlock()
+		}
+		return result, nil
+	}
 	result.Outdated = !s.listLane(home, &c.FurtherLane, len(unlisted))
 	if result.Outdated {
 		return result, nil
@@ -156,13 +164,20 @@ func (s *Shard) homeFor(further *command.FurtherLane) (home *held, result comman
 		return home, result, err
 	}
 	erasedAt, err := s.tombstones().RoomErasedAt(name.Room)
-	lastUse := erasedAt - 1
-	if home != nil {
+	lastUse, goesOn := erasedAt-1, home != nil && s.tookNewcomers(&home.head)
+	if home != nil && !goesOn {
 		lastUse = max(lastUse, home.head.Registered, home.head.began())
 	}
 	madeInLostEntries := s.isLostID(further.Name.Home&(1<<homeShardShift-1)) && further.Began > lastUse
 	if err != nil || !madeInLostEntries {
 		return nil, command.Result{Outdated: true}, err
+	}
+	if goesOn {
+		// No lane has this home's id in its name yet, so it can take the lost one's.
+		s.change(home)
+		defer home.mu.Unlock()
+		home.head.Regained = &regained{Home: further.Name.Home, Began: min(further.Began, home.head.began())}
+		return home, result, nil
 	}
 	if home != nil {
 		// A later room has had the id, so this one was erased in the entries that are lost.
@@ -187,7 +202,7 @@ func (s *Shard) listLane(home *held, further *command.FurtherLane, unlisted int)
 	if taken || number > h.lanes()+mostLanesSkipped {
 		return false
 	}
-	// A lane before it has had no session, or is on a shard that is out of reach. Most rooms have that one where their first run leads.
+	// A lane before it is on no shard, as all have been heard. It gets no session now, so any place will do.
 	for next := h.lanes(); next < number; next++ {
 		s.reopenLane(h, (&command.Room{Runs: runs[:1]}).ShardOf(next))
 	}

@@ -12,7 +12,9 @@ import (
 	"example.com/freezeframe/internal/cluster/shard"
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane/panel"
+	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/cborenc"
+	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/report"
 )
 
@@ -42,14 +44,15 @@ func (r *rig) reclaim(t *testing.T, home *rigShard, reached ...*rigShard) (disow
 		lanes = append(lanes, must(s.Holdings(t.Context(), &shard.HoldingsQuestion{For: home.id, Since: home.Era().LostFrom - 1})).Lanes...)
 	}
 	slices.SortFunc(lanes, func(a, b command.FurtherLane) int { return a.Name.Number - b.Name.Number })
+	early := len(reached) < len(r.shards)
 	for _, lane := range lanes {
 		s := r.shards[lane.Shard]
-		if home.do(command.KindReclaim, &command.Reclaim{FurtherLane: lane, Sessions: must(s.SessionHashes(lane.Name))}).Outdated {
+		if home.do(command.KindReclaim, &command.Reclaim{FurtherLane: lane, Sessions: must(s.SessionHashes(lane.Name)), Early: early}).Outdated && !early {
 			s.do(command.KindDisown, &lane.Name)
 			disowned = append(disowned, lane)
 		}
 	}
-	home.do(command.KindMended, &command.Mended{Era: home.Era().Number, Reclaimed: len(reached) == len(r.shards), Release: true})
+	home.do(command.KindMended, &command.Mended{Era: home.Era().Number, Reclaimed: !early, Release: true, Now: r.now})
 	return disowned
 }
 
@@ -111,7 +114,101 @@ func TestAHomeThatWentBackKeepsEachSessionOfTheOtherShardsInItsPlace(t *testing.
 	}
 }
 
-// The vouch was false, and a shard was out of reach until the room had been made anew.
+// waits reports whether the home of "room" has a registration tried again later. Otherwise it has taken it.
+func (r *rig) waits(one report.Session) bool {
+	var result command.Result
+	assign := &command.Assign{Room: "room", Sessions: []report.Session{one}, Now: r.now, PanelFrom: 60}
+	must(0, cborenc.Unmarshal(r.shardOf("room", 0).apply(command.Encode(command.KindAssign, assign)), &result))
+	return result.Refusal != nil && result.Refusal.Code == apierr.Unavailable
+}
+
+// The vouch is false, and some shards are down for a while. Meanwhile the backend renews all tokens, and people join.
+func TestTheLanesOfAnUnheardShardAreNeitherGivenUpNorDoubled(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(60) {
+		rng := rand.New(rand.NewPCG(seed, 1))
+		r := newRig(3+rng.IntN(3), 1+rng.IntN(6), start, 20_000, shortRetention)
+		home, seats := r.shardOf("room", 0), map[report.Session]command.Address{}
+		earliest := len(home.log)
+		var all []report.Session
+		for i := range 5 + rng.IntN(40) {
+			all = append(all, report.Session{ID: fmt.Sprint("s-", i), Participant: "u", JoinedAt: r.now * rng.Int64N(2)})
+			seats[all[i]] = r.seat(all[i])
+		}
+		r.rollBack(home, earliest+rng.IntN(2)*rng.IntN(len(all)), nil)
+		r.runTo(r.now + 1000)
+		if !r.waits(all[0]) || home.Withheld() == nil {
+			t.Fatalf("seed %d: the shard serves before it has asked the others", seed)
+		}
+		down := r.shardOf("room", 1+rng.IntN(len(r.shards)-1))
+		disowned := r.reclaim(t, home, slices.DeleteFunc(slices.Clone(r.shards), func(s *rigShard) bool { return s == down || s != home && rng.IntN(3) == 0 })...)
+		r.runTo(r.now + 10_000)
+		renewed := map[report.Session]command.Address{}
+		newcomers := []report.Session{{ID: "new-1", Participant: "u", JoinedAt: r.now}, {ID: "new-2", Participant: "u", JoinedAt: r.now}}
+		for _, one := range slices.Backward(slices.Concat(newcomers, all)) {
+			if !r.waits(one) {
+				renewed[one] = r.seat(one)
+			}
+		}
+		if disowned = append(disowned, r.reclaim(t, home, r.shards...)...); len(disowned) > 0 {
+			t.Fatalf("seed %d: %+v are given up", seed, disowned)
+		}
+		for _, places := range []map[report.Session]command.Address{seats, renewed} {
+			for _, one := range slices.Concat(newcomers, all) {
+				if was, had := places[one]; had && r.inquire(was) == command.Told && r.seat(one) != was {
+					t.Fatalf("seed %d: %s is both at %+v and at %+v", seed, one.ID, was, r.seat(one))
+				}
+			}
+		}
+		r.close()
+	}
+}
+
+func TestOnlyWhatAnUnheardShardMayHaveWaitsForIt(t *testing.T) {
+	t.Parallel()
+	r := newRig(3, 2, start, 20_000, shortRetention)
+	defer r.close()
+	home, host := r.shardOf("room", 0), report.Session{ID: "host", Participant: "u", JoinedAt: r.now}
+	r.seat(host)
+	entries := len(home.log)
+	r.rollBack(home, entries, nil)
+	r.reclaim(t, home, home)
+	r.runTo(r.now + 10_000)
+	if _, err := home.Room("room"); err != nil || r.waits(host) || r.waits(report.Session{ID: "new", Participant: "u", JoinedAt: r.now}) {
+		t.Errorf("a ticket, a renewal or a newcomer waits after a true vouch: %v", err)
+	}
+
+	r.reclaim(t, home, r.shards...)
+	r.seat(report.Session{ID: "further", Participant: "u", JoinedAt: r.now})
+	r.rollBack(home, entries, []int{entries})
+	r.reclaim(t, home, home, r.shardOf("room", 1))
+	if _, err := home.Room("room"); !apierr.Is(err, apierr.Unavailable) {
+		t.Errorf("a room that is known to lack a lane gets %v", err)
+	}
+	r.reclaim(t, home, r.shards...)
+	if room, err := home.Room("room"); room.Lanes != 2 {
+		t.Errorf("the room has %d lanes once all are heard: %v", room.Lanes, err)
+	}
+}
+
+func TestASessionThatWasRegisteredLongBeforeItJoinsKeepsItsPlaceOnAnUnheardShard(t *testing.T) {
+	if knownbug.Expect(t, "has a second place") {
+		return
+	}
+	r := newRig(2, 1, start, 20_000, shortRetention)
+	defer r.close()
+	home, entries := r.shardOf("room", 0), len(r.shardOf("room", 0).log)
+	guest := report.Session{ID: "guest", Participant: "u", JoinedAt: r.now + 3_600_000}
+	r.seat(report.Session{ID: "host", Participant: "u"})
+	token := r.seat(guest)
+	r.rollBack(home, entries, nil)
+	r.reclaim(t, home, home)
+	if !r.waits(guest) && r.seat(guest) != token {
+		t.Error("the guest has a second place")
+	}
+}
+
+// The room was made anew after a vouch that was not mended, as one before the upgrade. The next vouch finds its old lane.
 func TestALaneThatItsRoomHasGoneOnWithoutTakesNoMoreReports(t *testing.T) {
 	t.Parallel()
 	r := newRig(2, 1, start, 20_000, shortRetention)
@@ -120,15 +217,10 @@ func TestALaneThatItsRoomHasGoneOnWithoutTakesNoMoreReports(t *testing.T) {
 	guest := report.Session{ID: "guest", Participant: "u"}
 	r.seat(report.Session{ID: "host", Participant: "u"})
 	token := r.seat(guest)
-	r.rollBack(home, entries, nil)
-	r.runTo(r.now + 1000)
-	var held command.Result
-	must(0, cborenc.Unmarshal(home.apply(command.Encode(command.KindAssign, &command.Assign{Room: "room", Sessions: []report.Session{guest}, Now: r.now})), &held))
-	if held.Refusal == nil || home.Withheld() == nil {
-		t.Fatal("the shard serves before it has asked the others")
-	}
-	r.reclaim(t, home, home)
+	eras := r.rollBack(home, entries, nil)
+	home.do(command.KindMended, &command.Mended{Era: home.Era().Number, Reclaimed: true, Release: true})
 	r.seat(report.Session{ID: "newcomer", Participant: "u"})
+	r.rollBack(home, len(home.log), eras)
 	r.reclaim(t, home, r.shards...)
 	if status := r.inquire(token); status != command.LostSession {
 		t.Errorf("a report that no room would read gets status %d", status)

@@ -31,19 +31,23 @@ func (s *Shard) assignEach(all *command.Assigns) (result command.Result, err err
 
 func (s *Shard) assign(c *command.Assign) (command.Result, error) {
 	if s.Era().Held {
-		s.scrubLog() // the command may have a name that was erased
-		return command.Result{Refusal: errHeld}, nil
+		return s.refuseForNow(errHeld)
 	}
 	name, now := command.LaneName{Room: c.Room}, max(c.Now, s.counters.Timekeeper.LogTime.Now)
 	in := &intent{lane: name, now: c.Now, notBefore: c.NotBefore, reload: c.Reload, registers: true, sessions: c.Sessions}
 	home, result, stop, err := s.guard(in)
 	c.Sessions = in.sessions
 	switch {
+	case result.Later && s.mayHaveLost(c.Room):
+		return command.Result{Refusal: errUnheard}, err
 	case stop:
 		return result, err
 	case home == nil:
 		if why := s.beforeKept(nil, c.Sessions); why != nil {
 			return command.Result{Refusal: why}, nil
+		}
+		if s.awaitsUnheard(nil, c.Sessions) {
+			return s.refuseForNow(errUnheard)
 		}
 		home, err = s.create(name, 0, now, nil)
 		if err != nil {
@@ -68,6 +72,9 @@ func (s *Shard) assign(c *command.Assign) (command.Result, error) {
 	if why := cmp.Or(s.conflict(home, c.Sessions), s.cannotTake(a, c.Sessions), s.beforeKept(a, c.Sessions)); why != nil {
 		return command.Result{Refusal: why}, nil
 	}
+	if s.awaitsUnheard(a, c.Sessions) {
+		return s.refuseForNow(errUnheard)
+	}
 	s.noteResumed(now)
 	for _, session := range c.Sessions {
 		_, known := a.known(session.ID)
@@ -82,10 +89,20 @@ func (s *Shard) assign(c *command.Assign) (command.Result, error) {
 		}
 		result.Places = append(result.Places, place)
 	}
-	home.head.Registered, home.head.Lingers = max(home.head.Registered, now), home.head.Overflow > 0
+	// A mere repeat must not make a room that the lost entries erased look later than the one that followed it.
+	if !s.Era().Reclaiming || s.tookNewcomers(&home.head) {
+		home.head.Registered = max(home.head.Registered, now)
+	}
+	home.head.Lingers = home.head.Overflow > 0
 	result.Room, result.Until = s.room(home), now+assignmentLife
 	result.Places = s.withVoidPlaces(in, result.Places)
 	return result, nil
+}
+
+// refuseForNow is for a registration after a vouch, which may have a name that was erased in the lost entries.
+func (s *Shard) refuseForNow(why *apierr.Error) (command.Result, error) {
+	s.scrubLog()
+	return command.Result{Refusal: why}, nil
 }
 
 func (s *Shard) cannotTake(a *assignment, sessions []report.Session) *apierr.Error {
@@ -207,6 +224,9 @@ func (s *Shard) home(room string) (*held, error) {
 	if h != nil {
 		h.mu.RLock()
 		defer h.mu.RUnlock()
+		if s.lacksLanes(&h.head) {
+			return nil, errUnheard
+		}
 		if gone := h.head.Overflow == 0 && h.head.Active < s.LogTime().Expired; !gone && !h.head.Erasing {
 			return h, nil
 		}

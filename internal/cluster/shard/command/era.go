@@ -21,6 +21,9 @@ type Reclaim struct {
 	FurtherLane
 	// Sessions has the hashes of their ids, as the room's directory keeps them.
 	Sessions []uint64
+	// Early says that some shard is unheard, and may have the lanes before or after this one. The home then lists nothing.
+	// If it lacks any of the lane, the room waits for that shard.
+	Early bool
 }
 
 // Mended ends a step of the work that an era begins with. It does nothing in a later era.
@@ -28,4 +31,6 @@ type Mended struct {
 	Era uint64
 	// Reclaimed says that every other shard has been heard, and Release that the shard may serve again.
 	Reclaimed, Release bool
+	// Now is the proposer's time, or 0 if it trusts none.
+	Now int64
 }
