@@ -53,6 +53,11 @@ That comes to four rules, in shard/unheard.go.
 
 Reports, renewals of known sessions, tickets, and newcomers to small rooms go on. A lane is now disowned only if all shards are heard and its room has been erased or replaced.
 
+## Lanes and disks of 5.0.0
+
+A further lane of 5.0.0 has no date of its last registration, so the date of its last change stands in. That offers more lanes than are needed, and listing one again does no harm.
+A disk from before the upgrade replays at version 7, where no era may begin or be noted. So the entry that raises it begins the era, if the era's number, which is a second, is under ten minutes old. It then asks for all its lanes, as it cannot tell how far back it went. Doing that for any earlier vouch would hold shards in the upgrade of every cluster that has ever had one.
+
 ## Wrong turns
 
 I wrote that a vouch which is known to lose data could disown nothing, as it waits for every shard. It did wait, but listed lanes on each try, and guessed the places of those in between.
@@ -67,7 +72,7 @@ The lanes that are made after a vouch or a restore have ids of six or seven byte
 
 ## What is left
 
-A vouch before the upgrade to cluster version 8 is complete is not mended, as 5.0.0 applies the same log.
+A vouch more than ten minutes before the upgrade to cluster version 8 is complete is not mended, as 5.0.0 applies the same log.
 A session whose `joined_at` lay more than 5 s ahead at a false vouch passes for a newcomer. If its lane is on a shard that is down, a repeat gives it a second place in the home lane: `TestASessionThatWasRegisteredLongBeforeItJoinsKeepsItsPlaceOnAnUnheardShard`.
 If all founding shards go back together, as among three nodes, none remembers a sign-out that only the lost copies had.
 

@@ -25,6 +25,8 @@ const (
 	// A skip leads to the second since idEpoch, the start of 2026, shifted by idsPerSecondBits. No shard makes as many lanes in a second.
 	// lastIDSecond keeps the ids below the bits that homeID gives to the shard.
 	idEpoch, idsPerSecondBits, lastIDSecond = 1767225600, 16, math.MaxInt32
+	// raisedWithin, in seconds, is far more than a shard's first leader after a vouch takes to tell it the cluster's version.
+	raisedWithin = 600
 )
 
 var errHeld = apierr.New(apierr.Unavailable, "a shard is making up for what a vouch may have undone; try again")
@@ -103,9 +105,13 @@ func (s *Shard) beginEra() {
 	s.oweEveryOwner()
 }
 
-// noteFirstEra is for the entry that raises the shard to erasFrom. A vouch before then is past mending, unless it has left the shard empty.
+// noteFirstEra is for the entry that raises the shard to erasFrom. That follows at once on a vouch which has taken the shard back
+// to before the upgrade. An older vouch is past mending, unless it has left the shard empty.
 func (s *Shard) noteFirstEra() {
-	if s.logEra > 0 && s.counters.LastLane == 0 {
+	justVouched := s.counters.Timekeeper.LogTime.Now/1000-idEpoch < int64(s.logEra)+raisedWithin
+	if s.logEra > 0 && (justVouched || s.counters.LastLane == 0) {
+		// The earlier version keeps no date of the vouch, so this goes on as if from an era that has lost all.
+		s.counters.Settings.Era.Reclaiming = true
 		s.beginEra()
 	}
 	s.counters.Settings.Era.Number = s.logEra

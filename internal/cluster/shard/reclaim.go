@@ -27,7 +27,7 @@ type HoldingsQuestion struct {
 
 // Holdings is what one shard has that another should know of.
 type Holdings struct {
-	// Lanes has the further lanes of that shard's rooms that have had a registration since the time.
+	// Lanes has the further lanes of that shard's rooms that may have had a registration since the time.
 	Lanes []command.FurtherLane
 	// SignOuts has all that this shard keeps.
 	SignOuts []command.SignOut
@@ -62,8 +62,9 @@ func (s *Shard) lanesHeldFor(ctx context.Context, q *HoldingsQuestion) (lanes []
 		if err != nil {
 			return nil, err
 		}
-		if h.Registered > max(0, q.Since) && !h.Erasing && !h.expired(s.LogTime()) {
-			lanes = append(lanes, command.FurtherLane{Name: h.Name, Shard: s.id, Began: h.began(), Registered: h.Registered})
+		// A lane has no date of its registrations from before erasFrom. They lie between its start and its last change.
+		if cmp.Or(h.Registered, h.Active) > max(0, q.Since) && !h.Erasing && !h.expired(s.LogTime()) {
+			lanes = append(lanes, command.FurtherLane{Name: h.Name, Shard: s.id, Began: h.began(), Registered: max(h.Registered, h.began())})
 		}
 	}
 	return lanes, nil

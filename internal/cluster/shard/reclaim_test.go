@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -227,6 +228,50 @@ func TestALaneThatItsRoomHasGoneOnWithoutTakesNoMoreReports(t *testing.T) {
 	}
 	if at := r.seat(guest); r.inquire(at) != command.Told {
 		t.Error("the new token does not work")
+	}
+}
+
+// The room is from before the upgrade, and so is the disk that is vouched for after it. That is empty, or has another room.
+func TestAHomeThatWentBackToBeforeTheUpgradeReclaimsTheLanesOfThatTime(t *testing.T) {
+	t.Parallel()
+	for _, ticksFirst := range []bool{false, true} {
+		for _, empty := range []bool{false, true} {
+			r := newRigAt(placement.VersionOfRelease5, 3, 2, start, 20_000, shortRetention)
+			home, seats := r.shardOf("room", 0), map[report.Session]command.Address{}
+			if !empty {
+				r.seat(report.Session{ID: "host", Participant: "u"})
+			}
+			entries := len(home.log)
+			for i := range 9 {
+				one := report.Session{ID: fmt.Sprint("s-", i), Participant: "u"}
+				seats[one] = r.seat(one)
+			}
+			upgraded := home.Settings()
+			upgraded.ClusterVersion, upgraded.MapVersion = placement.VersionOfRelease6, 2
+			for _, s := range r.shards {
+				s.do(command.KindSettings, &upgraded)
+			}
+			r.runTo(r.now + 100_000)
+			r.rollBack(home, entries, nil)
+			home.NextEntry(uint64(entries+1), uint64(r.now/1000-time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC).Unix()))
+			if ticksFirst {
+				r.runTo(r.now + 1000)
+			}
+			home.do(command.KindSettings, &upgraded)
+			if home.Withheld() == nil {
+				t.Fatalf("the shard serves before it has asked the others (empty: %t)", empty)
+			}
+			r.reclaim(t, home, r.shards...)
+			if room, err := home.Room("room"); room.Lanes < 5 {
+				t.Fatalf("the room has %d lanes (empty: %t): %v", room.Lanes, empty, err)
+			}
+			for one, was := range seats {
+				if was.Shard != home.id && r.seat(one) != was {
+					t.Errorf("%s has a second place (empty: %t)", one.ID, empty)
+				}
+			}
+			r.close()
+		}
 	}
 }
 
