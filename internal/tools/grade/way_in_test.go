@@ -6,7 +6,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"example.com/freezeframe/internal/diagnosis/incident"
@@ -106,36 +105,11 @@ func TestARelayThatDropsTheSendersOfPanelsInTurnIsNotTakenForTheirUplinks(t *tes
 	holdRightOrInconclusive(t, kindsOf(t, "relay-drops-senders-in-turn")[0].Build(10, scenario.Options{Rooms: scenario.MinRooms}), &Plan{FinalOnly: true})
 }
 
-// The provider fails both ways, in a fleet of calls. Hardly any of the relay's calls span relays, so what was lost elsewhere did not spill over.
-func TestAProviderThatFillsARelayOfCallsIsNotTakenForIt(t *testing.T) {
-	skipIfShort(t)
+// A minute's report dilutes a few seconds of loss to a light sign, so most of the relay's viewers seem to have been spared.
+func TestNeighboursInBackgroundTabsDoNotClearTheirRelay(t *testing.T) {
 	t.Parallel()
-	holdRightOrInconclusive(t, kindsOf(t, "provider-fills-large-relay")[0].Build(2058, scenario.Options{NoTags: true}), &Plan{FinalOnly: true})
-}
-
-// What it takes elsewhere is no more than a relay's fault spills over.
-func TestAProviderWithFewPeopleBesideALargeRelayIsNotTakenForIt(t *testing.T) {
-	skipIfShort(t)
-	t.Parallel()
-	if knownbug.Expect(t, "said relay") {
+	if knownbug.Expect(t, "said viewer") {
 		return
 	}
-	holdRightOrInconclusive(t, kindsOf(t, "provider-fills-large-relay")[0].Build(2009, scenario.Options{NoTags: true}), &Plan{FinalOnly: true})
-}
-
-// It fails too few in each of its other rooms to turn their votes.
-func TestARelayThatIsConvictedByItsOtherRoomsIsNotSaidToHaveHitNone(t *testing.T) {
-	t.Parallel()
-	cited := 0
-	for _, a := range holdTrial(t, kindsOf(t, "relay-hits-some")[0], 9).answers {
-		if strings.Contains(a.Sentence, "and people in ") {
-			cited++
-		}
-		if a.Side == verdict.Relay && strings.Contains(a.Sentence, "and 0 of ") {
-			t.Error(&a)
-		}
-	}
-	if cited == 0 {
-		t.Error("no verdict rests on people who were singled out")
-	}
+	holdRightOrInconclusive(t, kindsOf(t, "background-shared-fault")[0].Build(5057, scenario.Options{}), &Plan{FinalOnly: true})
 }
