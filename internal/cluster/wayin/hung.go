@@ -2,7 +2,6 @@ package wayin
 
 import (
 	"context"
-	"maps"
 	"sync"
 	"time"
 
@@ -66,7 +65,7 @@ type hang struct {
 	FitFor int `cbor:"4,keyasint,omitempty"`
 }
 
-// notePort runs under the watch's lock, as do hangs, suspect and dropRecalled.
+// notePort runs under the watch's lock, as do hangs, suspect and yieldRecalled.
 func (w *Watch) notePort(s *signal, now time.Time) {
 	if s.Leaves || s.URL == "" {
 		delete(w.ports, s.Gateway)
@@ -93,7 +92,7 @@ func (w *Watch) suspect(hangs map[string]hang, at time.Time) {
 		if h.Refuses && missed.After(w.started) {
 			continue // This node has missed that gateway itself, or has heard a goodbye that the other has not.
 		}
-		if p := w.ports[name]; p == nil || p.missed.IsZero() && p.heard.Before(missed) {
+		if p := w.ports[name]; p == nil || p.missed.IsZero() && (p.recalled || p.heard.Before(missed)) {
 			w.ports[name] = &port{url: h.URL, missed: missed, fitFor: h.FitFor}
 		}
 	}
@@ -108,9 +107,25 @@ func (w *Watch) recall(urls map[string]string) {
 	}
 }
 
-// dropRecalled leaves those to a node that has run since they were stored. It may have heard their goodbyes, and will tell of any that has failed.
-func (w *Watch) dropRecalled() {
-	maps.DeleteFunc(w.ports, func(_ string, p *port) bool { return p.recalled })
+// yieldRecalled leaves those to a node that had run since they were stored when it was asked. It may have heard their goodbyes, and tells of any that has failed.
+// But it tells only once it has knocked, and may be restarted before then. So until it has had the time, this node only puts off its own knocks.
+func (w *Watch) yieldRecalled(asked time.Time) {
+	// It misses a gateway, and knocks, at its own next signal. One more is to spare.
+	hasKnocked := asked.Sub(w.started) > w.missedAfter()+2*signalEvery+knockWithin
+	for name, p := range w.ports {
+		switch {
+		case !p.recalled:
+		case hasKnocked:
+			delete(w.ports, name)
+		default:
+			p.heard, p.missed, p.found = asked, time.Time{}, untried
+		}
+	}
+}
+
+// missedAfter is how long a gateway may go without a signal to one node.
+func (w *Watch) missedAfter() time.Duration {
+	return time.Duration(w.rounds)*signalEvery + signalEvery/2
 }
 
 // storePorts keeps for a restart where to knock.
@@ -135,7 +150,7 @@ func (w *Watch) knock(ctx context.Context, knocking *sync.WaitGroup, try func(co
 	defer w.mu.Unlock()
 	now := time.Now()
 	for name, p := range w.ports {
-		if p.missed.IsZero() && now.Sub(p.heard) > time.Duration(w.rounds)*signalEvery+signalEvery/2 {
+		if p.missed.IsZero() && now.Sub(p.heard) > w.missedAfter() {
 			p.missed = now
 		}
 		switch {

@@ -54,6 +54,23 @@ func TestAnOldEdgeIsAwaitedWhileItMayReturn(t *testing.T) {
 	})
 }
 
+func TestAnOldEdgeThatPausesAsAQuickRollBeginsIsAwaited(t *testing.T) {
+	for gap := 100 * time.Millisecond; gap < 5*time.Second; gap += 300 * time.Millisecond {
+		inCluster(t, 3, func(c *cluster) {
+			c.frozen.Store("paused", true)
+			c.signalAsRelease5("paused")
+			for _, node := range c.nodes {
+				c.kill(node)
+				c.start(node, idle, wayin.NewWatch(filepath.Join(c.dir, node)))
+				time.Sleep(gap)
+			}
+			for range 20 {
+				c.wantOldEdges(time.Second, "after a roll with "+gap.String()+" for each node", "paused")
+			}
+		})
+	}
+}
+
 func TestAnEdgeThatIsReplacedOrUpgradedHoldsUpNoVersion(t *testing.T) {
 	inCluster(t, 3, func(c *cluster) {
 		c.signalAsRelease5("stopped")

@@ -165,7 +165,7 @@ func (w *Watch) learn(a *answer, sent time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if time.Duration(a.Uptime)*time.Millisecond >= time.Since(w.stored).Truncate(time.Millisecond) {
-		w.dropRecalled()
+		w.yieldRecalled(sent)
 	}
 	w.suspect(a.Hangs, sent)
 	for e := range events {
