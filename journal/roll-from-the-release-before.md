@@ -24,7 +24,25 @@ That leaves the toll, which reads sessions by the rules.
 
 A list of the affected is asked for in pages of each lane's slots, and fetched reports have other slots. So the fetch gives everybody on the first page, and refuses a later one.
 
+## On real processes
+
+Five nodes and an edge were rolled from 5.0.0, and two nodes went back on the way. After each step every process was asked for summaries, timelines, verdicts and `affected.csv`, and rooms were erased and backed up. No call failed, and each verdict had one digest for each release.
+
+The fault harness ran on seven cores of a crowded machine. Each roll has a node go back and another crash.
+
+| from | seed | tickets in the upgrade, answered and not | what broke |
+| --- | --- | --- | --- |
+| 5.0.0 | 1 | 1,933 and 0 | `late`, and a reply that the checker compared in the wrong zone |
+| 5.0.0 | 1 | 2,155 and 1 | the same. One ticket got 503 and two timelines took over 5 s as the last edge restarted, beside two other runs on those cores. That was not traced |
+| 5.0.0, without races | 2 | 1,838 and 0 | nothing |
+| 5.0.0 | 1 | 1,736 and 0 | `late` |
+| 4.0.0, without races | 1 | | the workload sent that release a `left_reason`, which it ignores, and the reply's zone |
+| 4.0.0, without races | 1 | | nothing, once the workload waited with that |
+
+`late` is a revised verdict's count in a room with a relay of its own, well after the roll. It is higher than the room's own late reports allow, probably as those of other rooms are added. [Release 5.0.0 failed in the same way](record-5.0.0.md#what-failed).
+
 ## What is left
 
 - A toll of over 100,000 reports is an estimate while one of the room's shards has no upgraded copy, and its `affected.csv` is refused. In the documented order that takes more than three nodes.
+- A stay that was registered late and has ended counts as late until the version rises, as in 5.0.0. Some verdicts are `revised` until then, and `final` afterwards.
 - The `affected.csv` of a process of 5.0.0 has no place for the mark. It lists those whom today's reader finds for that release's incident.
