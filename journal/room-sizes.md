@@ -21,7 +21,7 @@ I saved the controls of some 1,500 untagged fleets, and tried each rule on those
 | it has 56% with that, and with whole rooms as likely as the calls make them | 373 | 0 | 0.02 | yes |
 | it has 52% with the same and 0.6 of the spill | 553 | 0.2 | 0.3 | yes |
 
-I took the fifth, at 55%. The recorded case bounds that threshold from above, so it is no independent evidence. On 60 other seeds it fixed 206 of 757, for 0.1 points.
+I took the fifth, at 55%. The recorded case bounds that threshold from above, so it is no independent evidence. On 60 other seeds it fixed 206 of 757, for 0.1 points. Drawn after the last change, 25 seeds had 42 wrong verdicts for 98, and as many right ones.
 
 **Wrong guesses.** I first took the last row. On the first other seeds it cost the ordinary fleets 3.5 points, as one fleet is in a hundred tickets.
 I also applied it to relays that spared nobody, and so undid what [a restless fleet](bugs/restless-fleet.md) had shown. It now needs a relay that spared some.
@@ -30,5 +30,5 @@ I also applied it to relays that spared nobody, and so undid what [a restless fl
 
 ## What is left
 
-About seven in ten of this kind's wrong verdicts. Where the provider has only a room or three elsewhere, a relay's fault leaves the same totals, and to doubt them all costs eight right verdicts or more for each wrong one.
+From four to seven in ten of this kind's wrong verdicts. Where the provider has only a room or three elsewhere, a relay's fault leaves the same totals. The broader rules above cost about four right verdicts for each wrong one in this group alone.
 The reports could tell, since a member's own checks go unanswered and those of a viewer who only lost a sender do not. That needs a sign in the stored votes for a person's own way.
