@@ -100,7 +100,11 @@ func (t *Times) sentAt(sent *option) time.Time {
 }
 
 // endOfWriting returns the first second of which a text that was written at some time cannot tell. One on the full minute may have lost its seconds.
-func endOfWriting(written time.Time) int64 {
+func (t *Times) endOfWriting(written time.Time) int64 {
+	// A mail is dated by its writer's clock, and a ticket that has a time by a better one.
+	if sentAtOnce := t.arrived.UnixMilli() != t.now && t.arrived.Sub(written).Milliseconds() <= slowClock; sentAtOnce {
+		written = t.arrived
+	}
 	if at := written.UnixMilli(); at%minute == 0 {
 		return at + minute
 	}
@@ -108,7 +112,7 @@ func endOfWriting(written time.Time) int64 {
 }
 
 // WrittenBy returns the first second of which the ticket's newest message cannot tell.
-func (t *Times) WrittenBy() int64 { return endOfWriting(t.followedUp) }
+func (t *Times) WrittenBy() int64 { return t.endOfWriting(t.followedUp) }
 
 // UpToWriting ends a span where its words were written, as they cannot be about what came later. No report has a say in that,
 // so a ticket keeps its span. Unless dated, the ticket counts as written when it is asked, and only a mail's own date can end a span.
@@ -118,11 +122,7 @@ func (t *Times) UpToWriting(span clock.Span, dated bool) clock.Span {
 	if span.From < t.written.Truncate(time.Minute).UnixMilli() && t.written.Before(written) {
 		written = t.written
 	}
-	// A mail is dated by its writer's clock, and the ticket by a better one.
-	if sentAtOnce := dated && t.arrived.Sub(written).Milliseconds() <= slowClock; sentAtOnce {
-		written = t.arrived
-	}
-	if end := endOfWriting(written); span.From < end && (dated || written.UnixMilli() != t.now) {
+	if end := t.endOfWriting(written); span.From < end && (dated || written.UnixMilli() != t.now) {
 		span.To = min(span.To, end)
 	}
 	return span

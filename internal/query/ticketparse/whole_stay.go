@@ -24,7 +24,7 @@ func (l *listing) wholeStay(plain bool) []Reading {
 	if l.untimed != noTimeOfDay || !complains || meansAPart || !l.dayIsSure() {
 		return nil
 	}
-	meant, untilWritten := clock.Always, clock.Span{To: endOfWriting(l.written)}
+	meant, untilWritten := clock.Always, clock.Span{To: l.endOfWriting(l.written)}
 	if len(m.days) > 0 {
 		meant = clock.Span{}
 		for _, stay := range l.staysOnDay(merge(l.stays)) {
