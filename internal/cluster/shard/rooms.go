@@ -224,9 +224,6 @@ func (s *Shard) home(room string) (*held, error) {
 	if h != nil {
 		h.mu.RLock()
 		defer h.mu.RUnlock()
-		if s.lacksLanes(&h.head) {
-			return nil, errUnheard
-		}
 		if gone := h.head.Overflow == 0 && h.head.Active < s.LogTime().Expired; !gone && !h.head.Erasing {
 			return h, nil
 		}
@@ -243,6 +240,9 @@ func (s *Shard) Room(name string) (room command.Room, err error) {
 		}
 		home.mu.RLock()
 		defer home.mu.RUnlock()
+		if s.lacksLanes(&home.head) {
+			return errUnheard
+		}
 		room = s.room(home)
 		return nil
 	})
