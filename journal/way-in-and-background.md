@@ -20,12 +20,15 @@ The figures are for 24 seeds from 200: the relay's wrong verdicts of 1,679, and 
 The last step was a mistake found by the wide mix: one failure of a whole relay counted as a bout of every room, and could convict it of an uplink's fault a minute later.
 I then also asked for half as many bouts again as rooms, since fleets in which a fifth of the rooms have one fault each had lost 11 right verdicts of 4,876.
 
+An independent test then had the survey convict a relay for its callers' bad downlinks, for a provider that has 40% of its hosts, and by chance.
+So it now convicts only if 85% of the rooms were hit, and mostly as a whole. Those scenes are `inconclusive`, where 5.0.0 named the uplink. So is nearly all of the simulator's kind, of which a third had been right.
+
 **What is left.** A viewer who loses one sender of three or more still votes that they are fine, so the survey does not see panels: `TestARelayThatDropsTheSendersOfPanelsInTurnIsNotTakenForTheirUplinks`.
 With six rooms on the relay, 15% of the tickets stay wrong. False incidents of senders fell by three quarters on those seeds. The relay gets no incident, and mostly a doubt in place of its blame, since its bouts spill over into the control.
 
 ## Against release 5.0.0
 
-Both judged the same rooms, from seed 14,400,000, drawn after the last change. Each cell has 5.0.0's figure and then today's.
+Both judged the same rooms, from seed 14,400,000, which were not tuned on. Only the last row was graded again after the tester's finds. Each cell has 5.0.0's figure and then today's.
 
 | rooms | tickets | right | wrong | false incidents |
 | --- | --- | --- | --- | --- |
@@ -35,12 +38,12 @@ Both judged the same rooms, from seed 14,400,000, drawn after the last change. E
 | providers and parts of relays, without tags | 25,679 | 97.29, 97.27% | 34, 34 | 8, 8 |
 | misleading senders, faults in turn, and providers | 5,529 | 95.37, 95.26% | 5, 5 | 1, 0 |
 | `shared-busy-relay`, without tags | 11,826 | 84.69, 84.69% | 98, 42 | 2, 1 |
-| `shared-way-in` | 4,028 | 87.29, 90.76% | 439, 11 | 501, 45 |
+| `shared-way-in` | 4,028 | 87.29, 86.92% | 439, 11 | 501, 47 |
 
 In six storms on 1,100 viewers, the tabs' 3,696 final verdicts had 3,003 right for 3,006, and one blamed an innocent in both. That is a viewer's downlink for a sender's fault, and was not traced.
 Release 4.0.0 was not graded again. The older groups are no better than in 5.0.0, so they still have more wrong verdicts on providers than it had.
 
 ## Rows that decide nothing
 
-Of 258 rows and marks, four never fired in the tests, the recorded cases and the simulator's groups, with provisional verdicts, backlogs and old clients. Three are gone.
-`uplink-bandwidth` stays, as the row after it would say something untrue in its place. I did not try taking out, one by one, those that do fire.
+Of 258 rows and marks, four never fired in the tests, the recorded cases and the simulator's groups, with provisional verdicts, backlogs and old clients.
+I deleted three. Within minutes an independent test had a scene in which one of them, `came-and-was-not-played`, keeps a relay from being blamed for decoders. So all are back: that a row never fires shows a gap in the simulator.

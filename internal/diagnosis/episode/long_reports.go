@@ -335,8 +335,12 @@ func (h *Group) HitAtOneTime() (near, elsewhere bool) {
 }
 
 // peaks reports whether some moment's percentage of people who were hit is well above that of the calm ones.
+// A fault that lasts all the time has no calm ones, and shows by more being hit at every moment than have trouble of their own.
 func peaks(hitPercents []int64) bool {
-	return len(hitPercents) > 0 && slices.Max(hitPercents) >= sharedFromPercent(hitPercents)
+	if len(hitPercents) == 0 {
+		return false
+	}
+	return slices.Max(hitPercents) >= sharedFromPercent(hitPercents) || stat.Median(slices.Clone(hitPercents)) >= MinorityPercent
 }
 
 // sharedFromPercent is how many of some people must be hit at one moment to have shared a fault, given how many were at each.

@@ -69,12 +69,14 @@ func (c *Chronic) compareInward(own, others series) Control {
 	due := float64(c.Bouts) * there.share() / max(here.share(), 1.0/million)
 	byChance := float64(c.Bouts) < max(inwardDoubtRatio*due, due+2*math.Sqrt(due)+1)
 	keptComing := c.throughout && c.RoomsHit >= leastInwardRooms && c.Bouts >= 2*c.RoomsHit
+	// A relay spares no sender, as a provider does. And where one end of a call is hit, their own downlink leaves the same votes.
+	tookAllSenders := stat.Percent(c.RoomsHit, c.Rooms) >= wholePercent && here.whole > here.singled
 	switch {
 	case there.rooms < leastControlRooms:
 		return Uncontrolled
 	case byChance:
 		return Widespread
-	case keptComing && here.share() >= inwardConvictRatio*there.share():
+	case keptComing && tookAllSenders && here.share() >= inwardConvictRatio*there.share():
 		return Confined
 	}
 	return Echoed

@@ -103,6 +103,9 @@ func restsOnSenderAlone(f *facts) bool {
 	return blamesRelay(f) && onOneSender && !lostOtherSenders(f) && nobodyGotItWhole(f) && !f.elsewhere().cleared() && !viewerQueued(f) && !blamedRelayTroubled(f)
 }
 
+// restsOnSendersPace: all that clears the viewer's relay is that a sender on it has not backed off.
+func restsOnSendersPace(f *facts) bool { return f.found.branch == branchKeptPace }
+
 // blamesSendersRelayThatServed: only this room accuses the sender's relay of failing its own people, and it went on serving several of them.
 func blamesSendersRelayThatServed(f *facts) bool {
 	onlyThisRoom := blamesSendersRelay(f) && everybodyHit(f) && !restsOnOtherRooms(f) && !sparedOnSendersRelay(f)

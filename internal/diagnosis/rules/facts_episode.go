@@ -117,6 +117,11 @@ func someSpeechCame(f *facts) bool { return f.HarmPercent < wholePercent && !f.D
 
 func framesShownUnknown(f *facts) bool { return !f.CountsShown }
 
+// cameAndWasNotPlayed: the usual packets came and no frame was shown, and no count says that any packet was missing.
+func cameAndWasNotPlayed(f *facts) bool {
+	return f.Undecoded && !f.CountsLoss && !f.Speech && !f.FramesMissing && !f.Short[report.Video]
+}
+
 func mayBePadding(f *facts) bool { return f.MaybePadding }
 
 func lostUnderASecond(f *facts) bool { return f.WorstMs < firstMomentMs }

@@ -22,6 +22,7 @@ var viewersRelaySuspect = suspect{part: viewersRelay, marks: []mark{
 	{"link-carried-the-rest", ruleOneStreamLossy, downlink, seen(not(viewersOwnWayFailed), gotOtherSenders, speechLost, packetsLost, not(hasPeers))},
 	{"peers-hit-too", ruleSomeStreams, downlink, seen(peersWereHitToo, not(troubleWasWidespread))},
 	{"peers-yet-to-report", rulePeersMissing, downlink, hidden(anyOf(queueUnwitnessed, fewSparedAmongAwaited, allOf(justBegun, anyOf(othersHitTogether, severalLostAnotherSender))))},
+	{"sender-may-yet-back-off", ruleOnlyViewer, downlink, hidden(unfinished, restsOnSendersPace, not(senderAnswered))},
 	{"link-between-relays", ruleLinkOrDownlink, downlink, hidden(mayBeLinkBetweenRelays)},
 	{"held-up-somewhere", ruleHeldUnwitnessed, downlink, hidden(heldNotLost, anyOf(allOf(speechLost, not(oneLongGap), fewPeersSpared, sendersRelayNamed),
 		allOf(not(viewersOwnWayFailed), anyOf(mostOthersHit, allOf(nobodyGotItWhole, alone))), viewersRelayFailedMeanwhile))},

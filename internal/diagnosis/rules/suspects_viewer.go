@@ -57,5 +57,6 @@ var decoderSuspect = suspect{part: viewersDevice, marks: []mark{
 	{"packets-without-a-picture", ruleNoPicture, anyRelay | downlink, seen(packetsGaveNoPicture, anyOf(blamesDownlink, restsOnOtherRooms, lostOtherSenders, not(crowdOnViewersRelayHit)))},
 	{"others-got-a-picture", ruleNoPictureToo, senderSide, unless(othersGotNoPictureEither, fromOwnReports, lostForLong)},
 	{"unplayed-for-longer-than-others", ruleNoPictureToo, uplink, seen(unplayedLongerThanOthersLost)},
+	{"came-and-was-not-played", ruleUndecodable, localRelay | downlink, hidden(cameAndWasNotPlayed)},
 	{"arrivals-not-counted", ruleLossUncounted, downlink, hidden(lossUncounted, anyOf(viewerRanLate, allOf(onlyPictureFroze, not(viewerQueued), not(framesFailedToArrive))))},
 }}

@@ -11,6 +11,7 @@ const (
 	branchItsViewers    = "senders-relay-failed-viewers"
 	branchLinkBothWays  = "link-both-ways"
 	branchBystandersHit = "bystanders-hit"
+	branchKeptPace      = "sender-kept-pace"
 	branchMuchOfRelay   = "much-of-relay"
 	branchUplinkAlone   = "uplink-without-its-relay"
 	branchUplinkFirst   = "uplink-before-its-relay"
@@ -75,7 +76,7 @@ var viewerTable = slices.Concat(
 			// Few rooms cross a link between relays, and the rows for it need the sender's word on the whole episode.
 			{"other-rooms-spared", all{otherRoomsClearViewersRelay, not(allOf(unfinished, senderOnOtherRelay))}, blame(viewersDownlink), ruleRoomsServed},
 			// A sender backs off when its relay stops answering, so this one was answering.
-			{"sender-kept-pace", all{senderOnSameRelay, outage, not(viewerLostPacketsFirst), senderSteady, not(senderUnanswered), not(senderMayHaveWaitedToo)}, blame(viewersDownlink), ruleRelayServedOthers},
+			{branchKeptPace, all{senderOnSameRelay, outage, not(viewerLostPacketsFirst), senderSteady, not(senderUnanswered), not(senderMayHaveWaitedToo)}, blame(viewersDownlink), ruleRelayServedOthers},
 			{"only-viewer-queued", all{viewerQueued}, either(viewersDownlink, viewersRelay), ruleQueueOrRelay},
 			{"only-viewer", nil, either(viewersRelay, viewersDownlink), ruleOnlyViewer},
 		}},

@@ -38,6 +38,7 @@ var upstream = table{
 		{"senders-relay-booked-it", all{relayBookedWhatItIgnored, sendersRelayNamed}, blame(sendersRelay), ruleRelayBookedIt},
 		// Only its own relay acknowledges a sender's packets, so a fault further on would not have made it cut back.
 		{"senders-relay-ignored-it", all{senderWasIgnored, senderBackedOff, sendersRelayNamed, viewersStayedInTouch}, blame(sendersRelay), ruleRelayIgnored},
+		{"senders-relay-ignored-call", all{not(fromOwnReports), senderWasIgnored, senderOnSameRelay, not(severalHit), not(oneTrackStopped), viewersStayedInTouch}, blame(sendersRelay), ruleRelayIgnored},
 		{"outage-relay-unproven", all{outage, senderLostPackets, not(capShows), not(sendersRelayWorked), not(roundTripsCannotTell)}, either(sendersUplink, sendersRelay), ruleUplinkOrRelay},
 		{"uplink-loss", all{senderLostPackets}, blame(sendersUplink), ruleUplink},
 		{"uplink-stalled", all{senderStalled, not(pointsAtViewersEnd), cameLate, anyOf(severalHit, onlyViewerHeardRelay), relayRanThroughStall}, blame(sendersUplink), ruleStalled},

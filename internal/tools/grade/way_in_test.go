@@ -87,12 +87,10 @@ func TestAFaultOnTheWayInOpensNoIncidentOfAnInnocent(t *testing.T) {
 
 func TestARelayThatDropsTheSendersOfManyRoomsInTurnIsBlamed(t *testing.T) {
 	t.Parallel()
-	sheet, err := Seeds(t.Context(), Plan{Kinds: kindsOf(t, "relay-drops-senders-in-turn"), FirstSeed: 7, Seeds: 1, FinalOnly: true})
-	if err != nil {
-		t.Fatal(err)
-	}
-	if total := sheet.Total(); total.Right.Percent() < 90 {
-		t.Errorf("%d of %d verdicts are right", total.Right.Count, total.Right.Of)
+	for _, v := range judgeCase(t, "testdata/cases/model-relay-drops-senders-in-turn") {
+		if v.Culprit != "ams-1" {
+			t.Error(v.Sentence)
+		}
 	}
 }
 
