@@ -34,7 +34,7 @@ func (q *evaluation) callWitnesses(v *verdict.Verdict, f *finding, listed int) (
 		// Nobody watched most of it, and any part of it shows that they lost frames which were never made.
 		probe.Need = 1
 	}
-	if f.Side == verdict.Viewer && undated(f.facts) {
+	if (f.Side == verdict.Viewer || f.suspected(verdict.Viewer)) && undated(f.facts) {
 		// Many had some trouble at some time of a long report. Only those who had it for most of that time can be said to have shared the viewer's.
 		probe.Need = max(probe.Need, probe.Core.Len()/2)
 	}
