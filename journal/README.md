@@ -58,6 +58,8 @@ Their figures cannot be measured again on the very same code.
 - [lost-once-or-twice](lost-once-or-twice.md): An uplink loses a packet once and a relay twice, which tells them apart.
 - [weighing-causes](weighing-causes.md): The control weighs a relay's fault against a provider's by their likelihoods.
 - [chronic-relay](chronic-relay.md): A relay that fails its people one at a time is surveyed over 90 s. *Partly open.*
+- [room-sizes](room-sizes.md): The sizes of a relay's rooms in its control.
+- [way-in-and-background](way-in-and-background.md): Faults on the way into a relay, and in background tabs.
 
 ## Time and finality
 
@@ -121,9 +123,10 @@ Their figures cannot be measured again on the very same code.
 - [ticket-shapes](ticket-shapes.md): What tickets cost in galleries, under reused ids and on old keynotes.
 - [storm-on-a-million](storm-on-a-million.md): What a storm of tickets costs in a room of a million.
 - [panel](panel.md): A large room's verdicts compare one viewer in 32, and why not one exact merged view. *Partly open.*
-- [asking-again](asking-again.md): A storm's polls seldom have unchanged inputs. Those that do are not judged again.
+- [asking-again](asking-again.md): A storm's polls seldom have unchanged inputs. *Superseded by [quick-equals-exact](quick-equals-exact.md).*
 - [holding-tickets](holding-tickets.md): A ticket is held until its verdict changes, or briefly for its person's gathered reports.
 - [reading-recordings](reading-recordings.md): How `diagnose` reads a large recording quickly.
+- [quick-equals-exact](quick-equals-exact.md): Quick answers that equal the exact ones.
 
 ## Reading a ticket's text
 

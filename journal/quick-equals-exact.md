@@ -20,7 +20,7 @@ A provisional verdict may read other rooms 5 s behind, and none of its own. But 
 
 | option | outcome |
 | --- | --- |
-| Gather again whenever the own room has changed | Every live room has. Each ticket would add up all rooms of the cluster, which is what [the owners](../internal/cluster/owner/doc.go) are there to spare |
+| Gather again whenever the own room has changed | Every live room has. Each ticket would add up all rooms of the cluster, which is what the owners (`internal/cluster/owner/doc.go`) are there to spare |
 | Take the own room's old share out of the totals, and put the new one in | Nobody knows the old share. A shard adds a room of one lane into a total, and keeps no history of its counts |
 | Pass rooms that are asked about, or that owe reports, in pieces | At the peak each ticket has another room, and in the newest seconds every room owes |
 | Keep each shard's part of a page, and read only the own shards again | A keynote is on all of them |

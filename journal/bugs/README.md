@@ -4,6 +4,12 @@ A note says how a bug showed, its cause, the fix and the test. It describes the 
 The notes are listed by subject, and the larger subjects by cause. *Open* and *Partly open* mark those that still have an entry in [the known issues](../../docs/known-issues.md), and *Superseded* those whose fix a later design replaced. [The journal's index](../README.md) has the design decisions.
 
 ## Wrong verdicts
+- [A background tab's own loss was called a shared fault](long-report-invents-a-shared-fault.md). *Partly open.*
+- [A school's firewall convicted a relay, and a relay that refused everybody was cleared](newcomers-and-firewalls.md).
+- [A provider that filled a relay of calls was taken for that relay](provider-among-calls.md). *Partly open.*
+- [A relay's faults on the way in were put on its senders](relay-taken-for-its-senders.md). *Partly open.*
+- [Half a minute of hearing nothing was "no episode"](silence-called-no-episode.md).
+- [Two wrong blames and four untrue sentences](small-misjudgements.md).
 
 ### What was not reported was taken for health
 
@@ -18,6 +24,8 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [A host whose sending broke off was misjudged](sending-broke-off.md).
 - [An outage ended when its tracks were removed](removed-tracks-cut-short.md).
 - [Others who had not reported were said to have shared no trouble](unreported-others-called-well.md).
+- ["No episode" was told while the session with the freeze was awaited](all-clear-while-awaited.md).
+- [A final lost its observations once its lane rested](resting-observations.md).
 
 ### A fault and a switch, such as a mute, were confused
 
@@ -35,6 +43,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [A loss within the wait for a key frame was excused](loss-in-the-key-frame-wait.md).
 - [The wrong thing was told first, or against the blame](observation-led-against-the-blame.md).
 - [Observations were true of one session, and false of the person](observations-of-one-session.md).
+- [Six observations were untrue or lost](observations-against-the-witnesses.md).
 
 ### A symptom was taken for its cause
 
@@ -61,6 +70,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [Whoever moved onto a failing relay was blamed for it](moved-onto-failing-relay.md).
 - [An office that was most of a room's viewers convicted their relay](office-is-most-of-a-room.md).
 - [A relay that people could not connect to was cleared](relay-lets-nobody-in.md).
+- [A host with no reports was judged on the panel](panel-for-silent-host.md).
 
 ### Two faults fell in the same seconds
 
@@ -155,6 +165,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [The reports of a slow clock were acknowledged, and expired at once](slow-clock-dropped.md).
 - [A wrong incident stayed final while slow clocks reported](starved-notes.md).
 - [A straggler with a slow clock and no exchange yet is late](unsynced-straggler.md).
+- [A ticket did not fetch the gathered reports of a client with a slow clock](slow-clock-not-fetched.md).
 
 ### The watermark waited for what was not owed
 
@@ -177,6 +188,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [A provisional verdict was refused when its straggler's shard failed](provisional-refused.md).
 - [A final was refused while its ticket still had time](incident-look-up-gives-up.md).
 - ["The meeting room TV" gets a mail refused while another shard is down](room-in-passing.md).
+- [Between regions, a ticket with several freezes got 503](cohorts-searched-in-turn.md).
 
 ### A status did not cover all that the answer read
 
@@ -191,7 +203,13 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [A revised verdict turned provisional](revised-turns-provisional.md).
 - [A final summary turned provisional again](final-summary-turns-provisional.md).
 - [A verdict that an erasure had revised turned provisional](revised-by-erasure-turns-provisional.md).
-- [A final summary or list changed](final-pages-changed.md).
+- [A final summary or list changed](final-pages-changed.md). *Partly open.*
+- [`everybody` was wrong, or stayed an estimate](everybody-miscounted.md).
+- [A provisional verdict missed its own room's votes, and was then stored as final](final-from-stale-votes.md). *Partly open.*
+- [Held tickets missed a change, or heard of it late](held-tickets-hear-late.md).
+- [A room's late reports were counted again as other rooms'](late-counted-twice.md).
+- [Late rooms gave a large room's ticket 500, or changed it under `final`](late-rooms-and-the-panel.md).
+- [One late stay revised every later final of its room](late-stay-revises-other-times.md).
 
 ## Misread tickets and sheets
 
@@ -207,6 +225,8 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [A ticket, a line in one or a title passed for a sheet's header](sheet-wrong-header.md).
 - [A refresh overwrote the agent's own column](sheet-loses-own-column.md).
 - [A sheet's bare date was moved into the customer's zone, and the name Na was dropped](sheet-date-moved-to-another-zone.md).
+- [`diagnose` ignored an exact ticket's `complaint`](diagnose-ignored-complaint.md).
+- [A ticket's final verdict became another, with no `revised`](reports-chose-the-span.md). *Partly open.*
 
 ### The wrong person was found, or nobody
 
@@ -221,6 +241,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [A ticket was taken for that of somebody who shared a name in it](ticket-unused-name.md).
 - [The lanes decided whom a question back offered](lanes-decide-who-is-offered.md).
 - [Words around a pasted complaint, or thanks to an agent, got another person's verdict](second-voice.md).
+- [An agent who was spoken to was taken for the customer, and "again" got the time before](spoken-to-and-again.md).
 
 ### A clear ticket was asked back
 
@@ -229,6 +250,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [A choice that was typed as a ticket was asked back again](choice-in-an-unread-zone.md).
 - [A degree or a weekday beside a name cost a question](degree-after-a-name.md).
 - [Plain notes were asked back or misread](plain-notes-misread.md).
+- [A plain mail was asked back for its first line](plain-opening-asked-back.md).
 
 ### Words on a time, a zone or a room were misread or passed over
 
@@ -332,7 +354,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [Those whose reports are long were in no list, and lost nothing in a summary](long-reports-unlisted.md).
 - [A host's crash was drawn as healthy](crash-drawn-healthy.md).
 - [A list took losses from the fault beside it](faults-beside-each-other.md).
-- [People who never connected were on no page](never-connected-on-no-page.md).
+- [People who never connected were on no page](never-connected-on-no-page.md). *Partly open.*
 - [A moment lacked those whose report on it was a minute long](moment-lacks-long-reports.md).
 
 ## The console
@@ -430,6 +452,8 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [A complaint in Zendesk's messaging widget got no note](zendesk-messaging.md).
 - [The desk took two inconclusive verdicts for one](desk-two-inconclusive-verdicts.md).
 - [The desk noted billing tickets, and missed complaints](desk-had-its-own-complaints.md).
+- [The desk dropped plain complaints, and noted tickets on a password](desk-lost-complaints.md).
+- [One ticket crashed the desk, again at each start](last-word-panicked-the-reader.md).
 
 ## Sign-in, keys and tokens
 
@@ -457,6 +481,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [A sign-out at a node with other lists was not recorded](sign-out-at-another-list.md).
 - [A sign-out missed a tab at another node](sign-out-misses-other-node.md).
 - [A vouch undid sign-outs](vouch-undoes-sign-out.md).
+- [A held ticket's refusal gave names to an agent who had signed out](held-ticket-outlives-sign-out.md).
 
 ### Somebody was let in, or kept out, wrongly
 
@@ -552,7 +577,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [`init --as trial` said that the cluster "still runs on , so"](trial-names-no-node.md).
 - [`--as replacement` went on refusing the old tokens](replacement-keeps-refusing.md).
 - [A second rehearsal took the running cluster's tokens](second-rehearsal-takes-tokens.md).
-- [A rehearsal on another machine took itself for the replacement](rehearsal-on-another-machine.md).
+- [A rehearsal on another machine took itself for the replacement](rehearsal-on-another-machine.md). *Partly open.*
 
 ### A vouch undid an erasure
 
@@ -618,6 +643,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [Packs from after the backup kept an erased room](packs-after-backup-unerased.md).
 - [An unfinished upload kept an erased room](upload-keeps-erased.md).
 - [A fast clock kept other rooms' expired reports on the disks](fast-clock-pins-history.md).
+- [A repeated ticket gave a name that had expired](expired-name-in-verdict.md).
 
 ### An erasure or an expiry took too much
 
@@ -717,6 +743,9 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [After a vouch, a new meeting met an erased one's tombstones](vouch-meets-erased-lanes.md).
 - [After a vouch, acknowledged reports were in no recording](vouch-orphans-lanes.md).
 - [Two healthy nodes wait for a third that held an anchor](majority-stays-stranded.md). *Partly open.*
+- [After a false vouch, renewals doubled sessions](false-vouch-doubles-sessions.md). *Partly open.*
+- [A vouch deleted lanes on shards that had lost nothing](vouch-disowns-sound-lanes.md).
+- [A vouch still orphaned the lanes that 5.0.0 had made](vouch-orphans-lanes-of-5.md).
 
 ### An empty node founded or joined the wrong cluster
 
@@ -778,6 +807,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [Edges that paused for 8 s were shut out](paused-edges-shut-out.md).
 - [The pass after an upgrade kept a page for each scattered report](recount-fills-memory.md).
 - [One short report stopped a shard's seals for good](short-report-stops-seals.md).
+- [An edge that paused just as a quick roll began was shut out](edge-paused-before-roll.md).
 
 ## Tests and the fault harness
 
