@@ -61,6 +61,7 @@ A disk from before the upgrade replays at version 7, where no era may begin or b
 ## Wrong turns
 
 I wrote that a vouch which is known to lose data could disown nothing, as it waits for every shard. It did wait, but listed lanes on each try, and guessed the places of those in between.
+I put the 503 of a room that lacks lanes into the look-up of its home. Apply uses that too, and took the error for a failed disk. Only a run of real processes showed it.
 I first had a shard that went back check each of its own further lanes against its home. The repeat's sweep does that already, once it no longer stops early.
 A node with a damaged file was first to abstain for 30 s. If all files were damaged, the shard then served with nothing repeated. Such a node now takes any held shard for one that lost data.
 

@@ -186,6 +186,7 @@ func TestOnlyWhatAnUnheardShardMayHaveWaitsForIt(t *testing.T) {
 	if _, err := home.Room("room"); !apierr.Is(err, apierr.Unavailable) {
 		t.Errorf("a room that is known to lack a lane gets %v", err)
 	}
+	home.do(command.KindNote, &command.Note{Room: "room", Key: "link", Value: []byte("kept")}) // an error would fail the copy
 	r.reclaim(t, home, r.shards...)
 	if room, err := home.Room("room"); room.Lanes != 2 {
 		t.Errorf("the room has %d lanes once all are heard: %v", room.Lanes, err)
