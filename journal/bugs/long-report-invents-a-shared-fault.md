@@ -7,7 +7,7 @@
 **Cause.** The witnesses of such a report are asked about all its time, and one second of trouble makes one of them hit. In a minute a fifth of a crowd has that much, and most of the rest lose a stray packet.
 Those counted as neither hit nor spared, since the loss itself was short. So 99 who were hit at 99 moments outvoted 81 who had nothing at all.
 
-**Fix.** The probe's counts by tick already said how many were hit at each moment. Witnesses now share such a loss only if a quarter more of them were hit at one moment than at the calm ones, on the viewer's relay and elsewhere apart. So they do if a fifth were hit at most moments: I had missed that a steady fault has no calm ones, which an independent test showed. Everybody with less counts as spared, and the verdict's own counts follow.
+**Fix.** The probe's counts by tick already said how many were hit at each moment. Witnesses now share such a loss only if a quarter more of them were hit at one moment than at the calm ones, on the viewer's relay and elsewhere apart. So they do if a fifth were hit at most moments: I had missed that a steady fault has no calm ones, which an independent test showed. So they do, too, if [30% were hit at any time](rules-fixes-tested.md). Everybody with less counts as spared, and the verdict's own counts follow.
 A sender's account of a whole minute no longer clears them either, so it cannot convict their relay by elimination.
 
 **Test.** `TestRecordedCases/sim-background-tab-*`, and the simulator's group `background` in `TestInvariantsHoldInEveryKindOfRoom`.

@@ -11,21 +11,43 @@ import (
 // Facts about a background tab's long reports. Package episode says how the neighbours date them.
 
 // outcomesInTime returns a group's outcomes. The witnesses of an undated episode are asked about all of its report's time,
-// so those who were hit count as having shared it only if many were hit at one moment. Otherwise each had trouble of their own.
+// so those who were hit count as having shared it only if many were hit at one moment, or far more at some moment than usually are.
+// Otherwise each had trouble of their own.
 func outcomesInTime(g *episode.Group) []window.Outcome {
 	if !g.Episodes[0].Undated() {
 		return g.Answer.Outcomes
 	}
 	near, elsewhere := g.HitAtOneTime()
+	onNear := func(o *window.Outcome) bool { return o.Relay == g.Probe.Near }
+	near = near || tooManyForChance(g.Answer.Outcomes, onNear)
+	elsewhere = elsewhere || tooManyForChance(g.Answer.Outcomes, func(o *window.Outcome) bool { return !onNear(o) })
 	outcomes := slices.Clone(g.Answer.Outcomes)
 	for i := range outcomes {
 		o := &outcomes[i]
-		if onNear := o.Relay == g.Probe.Near; onNear && !near || !onNear && !elsewhere {
+		if onNear(o) && !near || !onNear(o) && !elsewhere {
 			o.Classes[window.Partly], o.Starved = o.Classes[window.Partly]+hitIn(o), 0
 			o.Classes[window.Later], o.Classes[window.Already], o.Classes[window.Together] = 0, 0, 0
 		}
 	}
 	return outcomes
+}
+
+// beyondChancePercent is half as much again as the share of a crowd that has some trouble of its own in a minute.
+const beyondChancePercent = 3 * episode.MinorityPercent / 2
+
+// tooManyForChance reports whether more of some witnesses were hit, at any time of a long report, than their own lines explain.
+// That is the only mark of a light and steady fault, which takes each of its victims over the threshold in other seconds.
+func tooManyForChance(outcomes []window.Outcome, among func(*window.Outcome) bool) bool {
+	var hit, all int
+	for i := range outcomes {
+		if o := &outcomes[i]; among(o) {
+			hit += hitIn(o)
+			for _, witnesses := range o.Classes {
+				all += witnesses
+			}
+		}
+	}
+	return hit > 1 && votes{hit, all - hit}.atLeast(beyondChancePercent)
 }
 
 // undated: it lies somewhere in a long report. The sender's account of all that time says little of the seconds in question.
