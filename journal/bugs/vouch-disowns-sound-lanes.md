@@ -11,3 +11,5 @@
 **Test.** The seeded `TestTheLanesOfAnUnheardShardAreNeitherGivenUpNorDoubled`.
 
 **Cost.** A room that is seen to lack lanes answers 503 until the other shard is back.
+
+**Two more ways.** An independent test of this fix found that a home which was made anew could still pass for a later room's, so that the old lanes were deleted. A second vouch moved the time from which newcomers count, and a registration that was refused left an empty home. The shard now keeps the first such time until all are heard, and takes an empty new home for the room's own: `TestAHomeThatWasMadeAnewWhileAShardWasUnheardTakesItsLanesBack`. Nobody else has tested these two changes.

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -42,6 +43,8 @@ type Era struct {
 	Latest uint64 `cbor:",omitempty"`
 	// NewFrom is a joined_at that no session of the lost entries has reached. It is 0 until that is known.
 	NewFrom int64 `cbor:",omitempty"`
+	// FirstNewFrom is the earliest NewFrom since Reclaiming began, as another vouch can come before that ends.
+	FirstNewFrom int64 `cbor:",omitempty"`
 	// RoomShards is the setting at LostFrom. The lost entries can have made a room that belongs on a shard which was added since.
 	RoomShards int `cbor:",omitempty"`
 }
@@ -96,7 +99,7 @@ func (s *Shard) NextEntry(index, era uint64) {
 func (s *Shard) beginEra() {
 	era := &s.counters.Settings.Era
 	if !era.Reclaiming {
-		era.LostFrom, era.RoomShards = s.counters.Timekeeper.LogTime.Now, s.counters.Settings.Cluster.RoomShards
+		era.LostFrom, era.RoomShards, era.FirstNewFrom = s.counters.Timekeeper.LogTime.Now, s.counters.Settings.Cluster.RoomShards, 0
 	}
 	era.Number, era.Reclaiming, era.Held, era.NewFrom = s.logEra, true, true, 0
 	era.Latest = max(era.Latest+1, era.Number)
@@ -131,6 +134,7 @@ func (s *Shard) mended(c *command.Mended) (command.Result, error) {
 		era.Reclaiming, era.Held = era.Reclaiming && !c.Reclaimed, era.Held && !c.Release
 		if era.NewFrom == 0 && c.Now != 0 {
 			era.NewFrom = c.Now + joinedAhead
+			era.FirstNewFrom = cmp.Or(era.FirstNewFrom, era.NewFrom)
 		}
 		s.publishSettings()
 	}

@@ -291,3 +291,34 @@ func TestAVouchBeforeTheUpgradeIsCompleteChangesNothingInAShard(t *testing.T) {
 		t.Errorf("lane %d follows lane %d", next.Lane, first.Lane)
 	}
 }
+
+// The lost entries had made the room's home. While the shard of its further lane is down, a registration makes that home anew.
+func TestAHomeThatWasMadeAnewWhileAShardWasUnheardTakesItsLanesBack(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(r *rig, home *rigShard, eras []int){
+		"a second vouch follows": func(r *rig, home *rigShard, eras []int) {
+			r.seat(report.Session{ID: "newcomer", Participant: "u", JoinedAt: r.now})
+			r.runTo(r.now + 10_000)
+			r.rollBack(home, len(home.log), eras)
+			r.reclaim(t, home, home)
+		},
+		"it is refused as too large": func(r *rig, home *rigShard, _ []int) {
+			crowd := []report.Session{{ID: "new-1", Participant: "u", JoinedAt: r.now}, {ID: "new-2", Participant: "u", JoinedAt: r.now}}
+			home.apply(command.Encode(command.KindAssign, &command.Assign{Room: "room", Sessions: crowd, Now: r.now}))
+		},
+	} {
+		r := newRig(2, 1, start, 20_000, shortRetention)
+		home, entries := r.shardOf("room", 0), len(r.shardOf("room", 0).log)
+		guest := report.Session{ID: "guest", Participant: "u"}
+		r.seat(report.Session{ID: "host", Participant: "u"})
+		token := r.seat(guest)
+		eras := r.rollBack(home, entries, nil)
+		r.reclaim(t, home, home)
+		r.runTo(r.now + 10_000)
+		meanwhile(r, home, eras)
+		if disowned := r.reclaim(t, home, r.shards...); len(disowned) > 0 || r.seat(guest) != token {
+			t.Errorf("if %s, %+v are given up", name, disowned)
+		}
+		r.close()
+	}
+}

@@ -38,10 +38,13 @@ func (s *Shard) awaitsUnheard(a *assignment, sessions []report.Session) bool {
 	return newcomers > 0 && a != nil && !s.homeTakes(a.home, newcomers)
 }
 
-// tookNewcomers reports whether a home has taken sessions while a shard was unheard. It has opened no further lane for them.
+// tookNewcomers reports whether a home has taken sessions while a shard was unheard, or was made for some that it then refused.
+// It has opened no further lane for them.
 func (s *Shard) tookNewcomers(home *head) bool {
 	era := s.Era()
-	return era.Reclaiming && era.NewFrom != 0 && home.LatestJoin >= era.NewFrom && home.Overflow == 0
+	took := era.FirstNewFrom != 0 && home.LatestJoin >= era.FirstNewFrom
+	madeInVain := home.LatestJoin == 0 && home.Regained == nil && home.began() >= era.LostFrom
+	return era.Reclaiming && (took || madeInVain) && home.Overflow == 0
 }
 
 // lacksLanes reports whether a room is known to have more than its home lists.
