@@ -10,6 +10,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [A relay's faults on the way in were put on its senders](relay-taken-for-its-senders.md). *Partly open.*
 - [Half a minute of hearing nothing was "no episode"](silence-called-no-episode.md).
 - [Two wrong blames and four untrue sentences](small-misjudgements.md).
+- [What the fixes to version 8 of the rules broke](rules-fixes-tested.md). *Partly open.*
 
 ### What was not reported was taken for health
 

@@ -133,8 +133,11 @@ func (w *Workload) replay(ctx context.Context, r *room, clients []*client, rng *
 		seat := r.size + i
 		joined, seconds := r.stay(seat)
 		session := r.session(seat, joined)
-		if i%2 == 0 && !w.DropsRemarks.Load() {
-			session.LeftAt, session.LeftReason = joined+(seconds+1)*1000, "PARTICIPANT_REMOVED"
+		if i%2 == 0 && !w.Upgrading.Load() {
+			session.LeftAt = joined + (seconds+1)*1000
+			if !w.DropsRemarks.Load() {
+				session.LeftReason = "PARTICIPANT_REMOVED"
+			}
 		}
 		newcomer := w.newClient(r, seat, session)
 		if tokens := w.register(ctx, newcomer.turn, r, newcomer.session); tokens != nil {
