@@ -33,10 +33,11 @@ With that mended there were still 12 kills: between two prunings the log made 1.
 - **Retries used the rate up.** A long backlog that got 503 in an outage paid for its pages at each try. A refusal by the cluster now gives them back.
 - **One participant with 250 sessions** still stalled a shard for 4.5 s. The search now begins with the session that had the last track.
 - **The charge for tracks was then too high.** A second test had a gallery of 98 tracks in a background tab deliver a backlog of six hours. It got 429 for 212 s, and its live reports were late. The gateway cannot see which tracks are troubled without decoding every row, so a page now costs one more for 32 tracks, and not for 8. With only that, the six posts took a node to 914 MiB, so one request's tracks have a bound of their own.
+- **A narrow report opened a page for a wide one,** which then paid nothing. A third test killed nodes of 512 MiB that way. A report now pays again if it is wider than one that opened a page.
 
 ## Cost
 
-The gateway works out each report's corrected time once more. That was not measured by itself. A background tab can deliver about a day of reports at once, or ten hours of a full gallery, where it could deliver a month. Live reports behind a longer backlog wait, and can be late.
+The gateway works out each report's corrected time once more. That was not measured by itself. With nearly all the fixes of 6.0.0, `bench --participants 300000 --pack 100 --node-cores 12` took 10.6, 10.0 and 11.2 µs of CPU a report, and 5.0.0 took 11.3, 10.5 and 10.3 in turn with it. A background tab can deliver about a day of reports at once, or ten hours of a full gallery, where it could deliver a month. Live reports behind a longer backlog wait, and can be late.
 
 ## What is left
 

@@ -47,10 +47,12 @@ type recentlyOpened struct {
 	first  int64
 	opened uint64
 	relay  uint32
+	// width is the least that any of those pages has paid for its tracks.
+	width uint32
 }
 
 // open returns what a report in a page costs.
-func (r *recentlyOpened) open(relay uint32, page int64) (cost int) {
+func (r *recentlyOpened) open(relay, width uint32, page int64) (cost int) {
 	cost = 1
 	switch beyond := max(r.first-page, page-(r.first+recentPages-1)); {
 	case beyond > nearPages:
@@ -60,15 +62,15 @@ func (r *recentlyOpened) open(relay uint32, page int64) (cost int) {
 	case beyond > 0:
 		r.first, r.opened = r.first+beyond, r.opened>>beyond
 	}
-	if relay != r.relay {
-		r.relay, r.opened = relay, 0
+	if relay != r.relay || width > r.width {
+		r.relay, r.width, r.opened = relay, width, 0
 	}
 	bit := uint64(1) << (page - r.first)
 	if r.opened&bit != 0 {
 		return 0
 	}
-	r.opened |= bit
-	return cost
+	r.opened, r.width = r.opened|bit, width
+	return cost + int(width)
 }
 
 // take charges for the pages that some runs open, and returns the charge. A session that is over its limit may go on in those that it has.
@@ -76,9 +78,9 @@ func (r *reach) take(now time.Duration, runs []Run) (time.Duration, error) {
 	recent, cost, trackPages := r.recent, 0, 0
 	for i := range runs {
 		for _, page := range runs[i].pages {
-			if opened := recent.open(runs[i].Layout.relay, page); opened > 0 {
-				cost += opened + runs[i].Layout.received/tracksInPage
-				trackPages += runs[i].Layout.received
+			layout := runs[i].Layout
+			if opened := recent.open(layout.relay, uint32(layout.received/tracksInPage), page); opened > 0 {
+				cost, trackPages = cost+opened, trackPages+layout.received
 			}
 		}
 	}

@@ -51,6 +51,18 @@ func TestARequestThatOpensTooManyPagesOfTracksIsTooLarge(t *testing.T) {
 	})
 }
 
+func TestNarrowReportsOpenNoPagesForWideOnes(t *testing.T) {
+	run(t, ingest.Options{}, func(r rig) {
+		var pairs []report.Report
+		for i, one := range spaced(0, 400, 60_000) {
+			wide := watching(2*i+1, 1, report.MaxTracks, func(_, track int) int { return track })[0]
+			one.Seq, wide.T, wide.Clock = int64(2*i), one.T, nil
+			pairs = append(pairs, one, wide)
+		}
+		r.want(r.save(anna, pairs), apierr.TooLarge)
+	})
+}
+
 func TestRetriesInAnOutageUseUpNoneOfTheLimitOnScatteredReports(t *testing.T) {
 	run(t, ingest.Options{}, func(r rig) {
 		r.shards.Before(func(context.Context, uint32) error { return apierr.New(apierr.Unavailable, "it has no leader") })

@@ -18,8 +18,8 @@ const (
 	margin = 2 * time.Minute
 	// fastClock is how far, in ms, a time may lie after the ticket's writing and still be of that day.
 	fastClock = 5 * minute
-	// slowClock is how long, in ms, before its arrival a mail may be dated and have been sent at once.
-	slowClock = 2 * minute
+	// slowClock is how long, in ms, before its arrival a mail may be dated and have been sent at once: two minutes, and its date's seconds, which are not read.
+	slowClock = 3 * minute
 	// oneOccasion is the longest span, in ms, in which two times are read as one trouble.
 	oneOccasion = 15 * minute
 	// punctual is how far, in ms, from a meeting's start people join it.
