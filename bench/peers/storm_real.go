@@ -23,7 +23,7 @@ const (
 func timeRealStorm(dir string, t *table) error {
 	start := opening + int64(*stormAge)*60_000
 	during := world.Span{From: start, To: start + realStormMs}
-	m, err := mix.New(mix.Config{Seed: *seed, Start: opening, Length: 2 * time.Hour, Seats: *viewers, Keynote: *viewers, Storm: during})
+	m, err := mix.New(mix.Config{Seed: *seed, Start: opening, Length: 2 * time.Hour, Seats: *viewers, Keynote: *viewers, Storm: during, HostFlaps: true})
 	if err != nil {
 		return err
 	}

@@ -28,7 +28,7 @@ const largestKeynote = 60_000
 
 // stormDefaults are the flags of the main job, for a storm that is not given others.
 var stormDefaults = map[string]string{
-	"participants": "60000", "tickets": "6000", "backfill": "10m", "ramp": "1m", "warmup": "20s", "duration": "4m", "slice": "20s",
+	"participants": "60000", "tickets": "6000", "backfill": "10m", "ramp": "1m", "warmup": "20s", "duration": "4m", "slice": "10s",
 }
 
 type benchFlags struct {
@@ -38,6 +38,7 @@ type benchFlags struct {
 	keys, keepWrong    string
 	profiles, baseline string
 	start              int64
+	hedge              bool
 	checkTime          time.Duration
 }
 
@@ -97,6 +98,7 @@ func (b *benchFlags) addLoadFlags(flags *pflag.FlagSet) {
 	// Looks for traffic that a storm's servers handle badly; it has no gain of its own. Off, as the main job's shares are the likelier ones.
 	// Set it after a change to what tickets cost. See journal/real-storm.md.
 	flags.StringVar((*string)(&l.Twist), "twist", "", fmt.Sprintf("with --storm: give three viewers or callers in ten one of %s", mix.Twists))
+	flags.BoolVar(&b.hedge, "hedge", true, "callers try another node when one is slow or refuses; in a storm only if this or --fault is given")
 	flags.IntVar(&l.Relays, "relays", 0, "with --wide: how many relays the rooms share (default: one for 5000 participants, from 6 to 300)")
 	flags.IntVar(&l.TicketsPerMinute, "tickets", 5000, "tickets a minute")
 	flags.IntVar(&l.TimelinesPerMinute, "timelines", 60, "timelines of the keynote a minute")
@@ -179,6 +181,7 @@ func (b *benchFlags) run(cmd *cobra.Command) error {
 		return err
 	}
 	options := load.Options{Worker: []string{self, "bench", "worker"}, Progress: cmd.ErrOrStderr(), KeepWrong: b.keepWrong, Profiles: b.profiles, CheckTime: b.checkTime}
+	options.OneTry = !b.hedge
 	if own {
 		result, err := load.RunLocal(cmd.Context(), p.Load, b.local, options)
 		return b.finish(cmd, result, err)
@@ -203,6 +206,9 @@ func (b *benchFlags) fillInDefaults(flags *pflag.FlagSet) (err error) {
 		if p.Storm && !flags.Changed(name) {
 			err = errors.Join(err, flags.Set(name, value))
 		}
+	}
+	if p.Storm && !flags.Changed("hedge") {
+		b.hedge = b.local.Fault != load.NoFault
 	}
 	switch {
 	case flags.Changed("keynote"):

@@ -37,6 +37,8 @@ type Options struct {
 	KeepWrong string
 	// Profiles, if set, is the directory to which the nodes' CPU profiles of the measured time are written.
 	Profiles string
+	// OneTry has a caller put each call to one node, and bear its wait or refusal. Otherwise it hedges: it soon tries another.
+	OneTry bool
 	// CheckTime bounds the checks after the run.
 	CheckTime time.Duration
 	// Unchecked, if set, is given the run's figures before the checks begin.
@@ -91,6 +93,9 @@ func Run(ctx context.Context, p *plan.Plan, options Options) (*tally.Result, err
 	}
 	c.result.Parts = []int{p.Part}
 	c.result.Setting = fmt.Sprintf("%d nodes, %d edges, TLS %t", len(p.Target.Nodes), len(p.Target.Edges), p.Target.UsesTLS())
+	if c.OneTry {
+		c.result.Setting += "; callers do not hedge"
+	}
 	if err := c.run(ctx); err != nil {
 		return nil, err
 	}
@@ -173,7 +178,7 @@ func (c *conductor) showUnchecked() {
 
 // countTickets adds the graded tickets to a result.
 func (c *conductor) countTickets(to *tally.Result) {
-	c.countStorm(&to.Storm)
+	c.countStorm(to)
 	to.Premature = countPremature(c.asked, c.delayed)
 	for _, t := range c.asked {
 		to.Ticket(t.due, t.wait, t.outcome)

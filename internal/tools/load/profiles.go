@@ -13,8 +13,8 @@ import (
 	"example.com/freezeframe/internal/tools/load/tally"
 )
 
-// profileLength fits in a client's longest call. `go tool pprof` adds up the files that it is given.
-const profileLength = 20 * time.Second
+// profileLength is short enough to tell a storm's phases apart. `go tool pprof` adds up the files that it is given.
+const profileLength = 10 * time.Second
 
 // profileNodes writes each node's CPU profile of the measured time, in files that are named for the node and their first second.
 func (c *conductor) profileNodes(ctx context.Context) {
@@ -27,7 +27,9 @@ func (c *conductor) profileNodes(ctx context.Context) {
 			defer node.Close()
 			for from := time.Duration(0); from < c.plan.Duration && tally.Sleep(ctx, c.plan.Measured().Add(from)); from += profileLength {
 				path := filepath.Join(c.Profiles, fmt.Sprintf("node%d-%03.0f.pprof", i, from.Seconds()))
-				if err := profile(ctx, node, min(profileLength, c.plan.Duration-from), path); err != nil {
+				// Each takes a moment to write, which comes off the next, so that a file keeps to the time in its name.
+				left := time.Until(c.plan.Measured().Add(min(from+profileLength, c.plan.Duration)))
+				if err := profile(ctx, node, max(left, time.Second), path); err != nil {
 					c.complain("profiling: %s", tally.Reason(err))
 				}
 			}

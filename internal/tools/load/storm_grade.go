@@ -152,7 +152,8 @@ func (t *stormTicket) ownReportsAcknowledged() bool {
 }
 
 // countStorm counts the tickets, whose outcomes are now known.
-func (c *conductor) countStorm(storm *tally.Storm) {
+func (c *conductor) countStorm(to *tally.Result) {
+	storm := &to.Storm
 	for _, t := range c.storm {
 		first := t.calls[0]
 		if t.leftOut {
@@ -164,10 +165,7 @@ func (c *conductor) countStorm(storm *tally.Storm) {
 			storm.Waits(kind).Add(first.waitOrNever())
 		}
 		for _, call := range t.calls {
-			storm.Calls.Add(call.waitOrNever())
-			if call.verdict == nil {
-				storm.Unanswered++
-			}
+			to.StormCall(call.due, call.waitOrNever(), call == first, call.verdict != nil)
 		}
 	}
 }

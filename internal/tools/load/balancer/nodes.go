@@ -22,28 +22,54 @@ const (
 // Nodes hands out a client of the nodes that are in turn. It is safe for concurrent use.
 type Nodes struct {
 	config apiclient.Config
-	client atomic.Pointer[apiclient.Client]
+	inTurn atomic.Pointer[clients]
+	turn   atomic.Uint64
+}
+
+// clients has one client of some nodes together, and one of each alone.
+type clients struct {
+	together *apiclient.Client
+	alone    []*apiclient.Client
+}
+
+func newClients(config apiclient.Config, urls []string) *clients {
+	config.URLs = urls
+	c := &clients{together: apiclient.New(config)}
+	for _, url := range urls {
+		config.URLs = []string{url}
+		c.alone = append(c.alone, apiclient.New(config))
+	}
+	return c
+}
+
+func (c *clients) close() {
+	c.together.Close()
+	for _, one := range c.alone {
+		one.Close()
+	}
 }
 
 // NewNodes begins with all the nodes in turn.
 func NewNodes(config apiclient.Config) *Nodes {
 	n := &Nodes{config: config}
-	n.client.Store(apiclient.New(config))
+	n.inTurn.Store(newClients(config, config.URLs))
 	return n
 }
 
-// Client returns the client for the next call.
-func (n *Nodes) Client() *apiclient.Client { return n.client.Load() }
+// Client returns the client for the next call. It tries another node when one is slow or refuses.
+func (n *Nodes) Client() *apiclient.Client { return n.inTurn.Load().together }
+
+// Single returns a client of just the node whose turn it is.
+func (n *Nodes) Single() *apiclient.Client {
+	alone := n.inTurn.Load().alone
+	return alone[n.turn.Add(1)%uint64(len(alone))]
+}
 
 // Close drops the idle connections.
-func (n *Nodes) Close() { n.Client().Close() }
+func (n *Nodes) Close() { n.inTurn.Load().close() }
 
 // Use puts just these nodes in turn.
-func (n *Nodes) Use(urls []string) {
-	config := n.config
-	config.URLs = urls
-	n.client.Swap(apiclient.New(config)).Close()
-}
+func (n *Nodes) Use(urls []string) { n.inTurn.Swap(newClients(n.config, urls)).close() }
 
 // Watch checks the nodes until ctx ends, and keeps those in turn that are ready. It tells of each change.
 // A cluster so small that a call tries all its nodes needs no balancer, and is left as it is.

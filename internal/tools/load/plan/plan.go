@@ -180,7 +180,8 @@ func (l *Load) Mix() (*mix.Mix, error) {
 		config.KeynoteJoin, config.KeynoteWaits = l.Ramp, true
 	}
 	if l.Storm {
-		config.Storm, config.Twist = world.Span{From: l.Measured().UnixMilli(), To: l.End().UnixMilli()}, l.Twist
+		config.Storm = world.Span{From: l.Measured().UnixMilli(), To: l.End().UnixMilli()}
+		config.HostFlaps, config.Twist = true, l.Twist
 	}
 	return mix.New(config)
 }

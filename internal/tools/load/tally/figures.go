@@ -90,6 +90,9 @@ func (r *Result) Print(w io.Writer, baseline *Result) error {
 			millis(f.Answers.P50), millis(f.Answers.P99), millis(f.Answers.Max), f.Misses, f.Nodes.Cores, f.Edges.Cores, (f.Nodes.Memory+f.Edges.Memory)/gib)
 	}
 	fmt.Fprintln(table)
+	if r.Storm.Tickets() > 0 {
+		r.printStormSlices(table)
+	}
 	if err := table.Flush(); err != nil {
 		return err
 	}

@@ -128,6 +128,7 @@ func (r *Result) printStorm(line printer, baseline *Result) {
 		f.UnansweredPercent, measured.Refusals, r.Reports.Refusals-measured.Refusals)
 	line("CPU a ticket", "%s", r.ticketCost(baseline))
 	line("right at once", "%.2f%% of %d, and %.2f%% wrong", f.RightAtOncePercent, s.graded(), f.WrongPercent)
+	line(fmt.Sprintf("worst %.0f s", r.Load.Slice.Seconds()), "%s", r.worstSlice())
 	line("storm", "%s", r.stormGist(baseline, measured.Refusals))
 }
 

@@ -84,12 +84,13 @@ type Slice struct {
 	Acks       Waits `json:"acks"`
 	PromptAcks Waits `json:"prompt_acks"`
 	// Answers holds the waits of all tickets that got a verdict. Tickets holds all tickets, with a miss as an endless wait.
-	Answers   Waits `json:"answers"`
-	Tickets   Waits `json:"tickets"`
-	Misses    int64 `json:"misses"`
-	Nodes     Usage `json:"nodes"`
-	Edges     Usage `json:"edges"`
-	Generator Usage `json:"generator"`
+	Answers   Waits      `json:"answers"`
+	Tickets   Waits      `json:"tickets"`
+	Misses    int64      `json:"misses"`
+	Storm     StormSlice `json:"storm,omitzero"`
+	Nodes     Usage      `json:"nodes"`
+	Edges     Usage      `json:"edges"`
+	Generator Usage      `json:"generator"`
 }
 
 // Usage is what some processes used in a slice, and the memory that they held at its end.
@@ -290,6 +291,7 @@ func (s *Slice) merge(o *Slice) {
 	s.Answers.Merge(o.Answers)
 	s.Tickets.Merge(o.Tickets)
 	s.Misses += o.Misses
+	s.Storm.merge(&o.Storm)
 	s.Nodes.merge(o.Nodes)
 	s.Edges.merge(o.Edges)
 	s.Generator.merge(o.Generator)

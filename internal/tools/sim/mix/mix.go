@@ -45,7 +45,9 @@ type Config struct {
 	KeynoteWaits bool
 	// Storm, if set, makes the keynote that of a real storm, whose faults and tickets come in this time. Its room has filled by then.
 	Storm world.Span
-	Twist Twist
+	// HostFlaps has the storm's host fail twice within a minute, once in flaps, where otherwise they fail once. It is the main job's storm.
+	HostFlaps bool
+	Twist     Twist
 	// Prefix goes before every room's id, to keep runs on one cluster apart.
 	Prefix string
 	// Wide makes it the wide mix, and Relays, if set, is how many relays its rooms share.

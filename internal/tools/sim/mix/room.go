@@ -64,7 +64,7 @@ func (m *Mix) build(index int) *Room {
 		r.Memo = new(world.Memo)
 	}
 	if keynote && m.config.Storm != (world.Span{}) {
-		r.brewStorm(d, m.config.Storm, m.config.Twist)
+		r.brewStorm(d, &m.config)
 		return r
 	}
 	region := d.Int(0, 500)

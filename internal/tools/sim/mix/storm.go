@@ -15,8 +15,10 @@ const (
 	stormSenders = 3
 	// A storm's room has from 8 to 20 relays, but none with under viewersPerRelay viewers.
 	fewestStormRelays, mostStormRelays, viewersPerRelay = 8, 20, 25
-	// A storm's time has stormSlots equal parts. An incident begins early in each of the first four, and the rest is for their tickets.
+	// A storm's time has stormSlots equal parts. Each incident begins early in one, and the rest is for their tickets.
 	stormSlots = 6
+	// A host's link flaps for 15 to 30 s, and is well for at least 10 s between its two incidents.
+	shortestFlapping, longestFlapping, shortestRespite = 15_000, 30_000, 10_000
 	// heldPermille is how often a bad link also keeps its owner's reports back, for 10 to 90 s after it has recovered.
 	heldPermille, shortestHold, longestHold = 500, 10_000, 90_000
 )
@@ -40,22 +42,33 @@ type incident struct {
 }
 
 // brewStorm gives a keynote the relays, the stage and the faults of a real storm.
-func (r *Room) brewStorm(d *dice.Dice, during world.Span, twist Twist) {
-	s := &storm{room: r, during: during, twist: twist, shares: anyShares(d)}
+func (r *Room) brewStorm(d *dice.Dice, config *Config) {
+	during := config.Storm
+	s := &storm{room: r, during: during, twist: config.Twist, shares: anyShares(d)}
 	r.storm, r.kind, r.stage, r.current = s, "storm", stormSenders, s.shares.current
 	for i := range min(d.Int(fewestStormRelays, mostStormRelays), r.Size/viewersPerRelay) {
 		// The room's id keeps other rooms, which the faults do not reach, from vouching for the relay.
 		r.relays = append(r.relays, dice.Pick(d, "fra", "iad", "sin", "gru", "lhr")+"-"+r.ID+"-"+strconv.Itoa(i))
 	}
 	r.seatStage(d, 0)
-	left := []func(*dice.Dice, int64) incident{s.hostFails, s.relayFails, s.flaps, s.overlaps}
+	left := [][]brew{{s.hostFails}, {s.relayFails}, {s.relayFlaps}, {s.overlaps}}
+	if config.HostFlaps {
+		left[0] = dice.Pick(d, []brew{s.hostFails, s.hostFlaps}, []brew{s.hostFlaps, s.hostFails})
+	}
 	slot := during.Length() / stormSlots
-	for from := during.From; len(left) > 0; from += slot {
-		next := d.Int(0, len(left)-1)
-		s.incidents = append(s.incidents, left[next](d, from+d.Between(0, slot/4)))
+	for from := during.From; len(left) > 0; {
+		next, wellAgain := d.Int(0, len(left)-1), int64(0)
+		for _, brew := range left[next] {
+			i := brew(d, max(from+d.Between(0, slot/4), wellAgain))
+			s.incidents = append(s.incidents, i)
+			from, wellAgain = from+slot, i.faults[len(i.faults)-1].To+shortestRespite
+		}
 		left = slices.Delete(left, next, next+1)
 	}
 }
+
+// brew makes an incident that begins at a time.
+type brew func(d *dice.Dice, from int64) incident
 
 func lasting(d *dice.Dice, from, shortest, longest int64) world.Span {
 	return world.Span{From: from, To: from + d.Between(shortest, longest)}
@@ -71,15 +84,35 @@ func (s *storm) relayFails(d *dice.Dice, from int64) incident {
 	return incident{name: "a relay", faults: []*world.Fault{f}, weight: d.Between(12, 22)}
 }
 
-// flaps has a relay fail four to six times, for a few seconds each.
-func (s *storm) flaps(d *dice.Dice, from int64) incident {
-	faults := []*world.Fault{s.strikeRelay(d, lasting(d, from, 2000, 4000))}
+// relayFlaps has a relay fail four to six times, for a few seconds each.
+func (s *storm) relayFlaps(d *dice.Dice, from int64) incident {
+	faults := []*world.Fault{s.strikeRelay(d, flap(d, from))}
 	for range d.Int(3, 5) {
-		again := *faults[len(faults)-1]
-		again.Key, again.Span = d.Key(), lasting(d, again.To+d.Between(1000, 6000), 2000, 4000)
-		faults = append(faults, s.room.Inject(&again))
+		faults = append(faults, s.room.Inject(nextFlap(d, faults[len(faults)-1])))
 	}
 	return incident{name: "a relay that flaps", faults: faults, weight: d.Between(12, 22)}
+}
+
+// hostFlaps has the host's uplink fail for a few seconds at a time. If it holds their reports back, it does so throughout.
+func (s *storm) hostFlaps(d *dice.Dice, from int64) incident {
+	host, whole := s.room.Stage[0], lasting(d, from, shortestFlapping, longestFlapping)
+	faults := []*world.Fault{anyUplinkFault(d, flap(d, from))}
+	faults[0].Who = []*world.Person{host}
+	for last := s.room.Inject(faults[0]); last.To < whole.To; {
+		last = s.room.Inject(nextFlap(d, last))
+		faults = append(faults, last)
+	}
+	mayHold(d, host, world.Span{From: from, To: faults[len(faults)-1].To})
+	return incident{name: "the host's link in flaps", faults: faults, weight: d.Between(25, 40)}
+}
+
+func flap(d *dice.Dice, from int64) world.Span { return lasting(d, from, 2000, 4000) }
+
+// nextFlap returns the same fault again, after a few seconds of health.
+func nextFlap(d *dice.Dice, last *world.Fault) *world.Fault {
+	again := *last
+	again.Key, again.Span = d.Key(), flap(d, last.To+d.Between(1000, 6000))
+	return &again
 }
 
 // overlaps has a relay fail while a speaker's link does.
@@ -90,16 +123,24 @@ func (s *storm) overlaps(d *dice.Dice, from int64) incident {
 }
 
 func (s *storm) strikeUplink(d *dice.Dice, sender *world.Person, span world.Span) *world.Fault {
-	return s.strikeLink(d, sender, world.AnyFault(d, world.Uplink, dice.Pick(d, world.Cap, world.Cap, world.Loss, world.Blackout), span))
+	return s.strikeLink(d, sender, anyUplinkFault(d, span))
+}
+
+func anyUplinkFault(d *dice.Dice, span world.Span) *world.Fault {
+	return world.AnyFault(d, world.Uplink, dice.Pick(d, world.Cap, world.Cap, world.Loss, world.Blackout), span)
 }
 
 // strikeLink puts a fault on a person's own link, which may hold their reports back too.
 func (s *storm) strikeLink(d *dice.Dice, p *world.Person, f *world.Fault) *world.Fault {
 	f.Who = []*world.Person{p}
-	if d.Chance(heldPermille) {
-		p.Spells = append(p.Spells, world.Spell{Kind: world.Offline, Span: f.Widen(0, d.Between(shortestHold, longestHold))})
-	}
+	mayHold(d, p, f.Span)
 	return s.room.Inject(f)
+}
+
+func mayHold(d *dice.Dice, p *world.Person, bad world.Span) {
+	if d.Chance(heldPermille) {
+		p.Spells = append(p.Spells, world.Spell{Kind: world.Offline, Span: bad.Widen(0, d.Between(shortestHold, longestHold))})
+	}
 }
 
 func (s *storm) strikeRelay(d *dice.Dice, span world.Span) *world.Fault {
