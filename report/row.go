@@ -200,7 +200,17 @@ func (r *Row) DecodeFirstValues(b []byte, columns int) (size int, err error) {
 }
 
 func decodeNums(values []Num, b []byte) (at int, err error) {
-	for i := range values {
+	for i := 0; i < len(values); i++ {
+		for i+wordBytes <= len(values) && at+wordBytes <= len(b) {
+			small := decodeSmall((*[wordBytes]Num)(values[i:]), binary.LittleEndian.Uint64(b[at:]))
+			i, at = i+small, at+small
+			if small < wordBytes {
+				break
+			}
+		}
+		if i == len(values) {
+			break
+		}
 		// Nearly every value is a whole number in one or two bytes.
 		if at+1 < len(b) {
 			if low := b[at]; low-codeZero < 0x80-codeZero {
@@ -218,4 +228,16 @@ func decodeNums(values []Num, b []byte) (at int, err error) {
 		values[i], at = n, at+size
 	}
 	return at, nil
+}
+
+// decodeSmall decodes the whole numbers of one byte that a word begins with, and counts them. It fills the other values with nonsense.
+func decodeSmall(values *[wordBytes]Num, word uint64) (count int) {
+	const zeros = codeZero * (highBits >> 7)
+	const value = 0x7f << tagBits
+	numbers := (word | highBits) - zeros
+	values[0], values[1] = Num(numbers<<tagBits&value|tagWhole), Num(numbers>>(8-tagBits)&value|tagWhole)
+	values[2], values[3] = Num(numbers>>(16-tagBits)&value|tagWhole), Num(numbers>>(24-tagBits)&value|tagWhole)
+	values[4], values[5] = Num(numbers>>(32-tagBits)&value|tagWhole), Num(numbers>>(40-tagBits)&value|tagWhole)
+	values[6], values[7] = Num(numbers>>(48-tagBits)&value|tagWhole), Num(numbers>>(56-tagBits)&value|tagWhole)
+	return bits.TrailingZeros64((word|^numbers)&highBits) / 8
 }

@@ -48,6 +48,8 @@ type Run struct {
 	// leastBytes is least as in a row, which a Sieve tests eight values at a time.
 	leastBytes []byte
 	varying    []varyingColumn
+	// staysShort says that all values of those columns are short, whatever their bits.
+	staysShort bool
 	// bits ends in a word of padding.
 	bits []byte
 }
@@ -119,60 +121,89 @@ func FirstHeadOf(run []byte) []byte {
 	return run[min(at, len(run)):]
 }
 
-func (r *Run) decodeHeads(b []byte, rows int) (rest []byte, err error) {
-	resize(&r.rows, rows)
+func (r *Run) decodeHeads(b []byte, count int) (rest []byte, err error) {
+	resize(&r.rows, count)
 	r.heads = r.heads[:0]
-	var row runRow
-	for i := range r.rows {
+	for rows := r.rows; len(rows) > 0; {
 		step, at := varint.At(b, 0)
-		switch {
-		case at > len(b), i == 0 && step != wholeHead:
+		if at > len(b) || step != wholeHead {
 			return nil, errRun
-		case step == wholeHead:
-			resize(&r.heads, len(r.heads)+1)
-			head := &r.heads[len(r.heads)-1]
-			b, err = head.Decode(b[at:])
-			if err != nil {
-				return nil, err
-			}
-			row = runRow{head.Seq, head.T, head.Dur, len(r.heads) - 1}
-		default:
-			slip, end := varint.At(b, at)
-			dur := row.dur.Or(DefaultDur) + varint.Signed(step-1)
-			row.seq, row.t = row.seq+1, row.t+dur+varint.Signed(slip)
-			if end > len(b) || row.seq > MaxSeq || !validTime(row.t) || uint64(dur) > MaxDur {
-				return nil, errRun
-			}
-			if row.dur.Known() {
-				row.dur = N(dur)
-			}
-			b = b[end:]
 		}
-		r.rows[i] = row
+		resize(&r.heads, len(r.heads)+1)
+		head := &r.heads[len(r.heads)-1]
+		b, err = head.Decode(b[at:])
+		if err != nil {
+			return nil, err
+		}
+		first := &rows[0]
+		first.seq, first.t, first.dur, first.head = head.Seq, head.T, head.Dur, len(r.heads)-1
+		decoded, size := decodeSteps(rows, b)
+		if size > len(b) {
+			return nil, errRun
+		}
+		rows, b = rows[decoded:], b[size:]
 	}
 	return b, nil
 }
 
+// decodeSteps decodes the rows that follow the first, up to the next whole head. It counts the first too. If one is malformed, the size is beyond b.
+func decodeSteps(rows []runRow, b []byte) (decoded, size int) {
+	seq, t, dur, head := rows[0].seq, rows[0].t, rows[0].dur.Or(DefaultDur), rows[0].head
+	hasDur := rows[0].dur.Known()
+	for decoded = 1; decoded < len(rows); decoded++ {
+		var step, slip uint64
+		if size+1 < len(b) && b[size]-1 < 0x7f && b[size+1] < 0x80 {
+			step, slip, size = uint64(b[size]), uint64(b[size+1]), size+2
+		} else {
+			var at int
+			if step, at = varint.At(b, size); step == wholeHead {
+				break
+			}
+			slip, size = varint.At(b, at)
+		}
+		lasted := dur + varint.Signed(step-1)
+		seq, t = seq+1, t+lasted+varint.Signed(slip)
+		if seq > MaxSeq || !validTime(t) || uint64(lasted) > MaxDur {
+			return decoded, len(b) + 1
+		}
+		row := &rows[decoded]
+		row.seq, row.t, row.dur, row.head = seq, t, 0, head
+		if hasDur {
+			dur, row.dur = lasted, N(lasted)
+		}
+	}
+	return decoded, size
+}
+
 func (r *Run) decodeVarying(b []byte) error {
 	count, at := varint.At(b, 0)
-	if count > uint64(len(r.least)) {
+	least, rows := r.least, uint64(len(r.rows))
+	if count > uint64(len(least)) {
 		return errRun
 	}
 	resize(&r.varying, int(count))
 	var next, bit uint64
-	for i := range r.varying {
+	var most Num
+	varying := r.varying
+	for i := range varying {
 		var code uint64
-		code, at = varint.At(b, at)
+		if at < len(b) && b[at] < 0x80 {
+			code, at = uint64(b[at]), at+1
+		} else {
+			code, at = varint.At(b, at)
+		}
 		column, width := next+code>>widthBits, code&(1<<widthBits-1)
-		if column >= uint64(len(r.least)) || width > mostRunWidth || !r.least[column].short() {
+		if column >= uint64(len(least)) || width > mostRunWidth || !least[column].short() {
 			return errRun
 		}
-		r.varying[i] = varyingColumn{uint32(column), uint32(width), uint32(bit)}
-		next, bit = column+1, bit+width*uint64(len(r.rows))
+		c := &varying[i]
+		c.column, c.width, c.at = uint32(column), uint32(width), uint32(bit)
+		next, bit, most = column+1, bit+width*rows, max(most, least[column]+(1<<width-1)<<tagBits)
 	}
 	if uint64(at)+(bit+7)/8 != uint64(len(b)) {
 		return errRun
 	}
+	r.staysShort = most <= N(mostShort)
 	resize(&r.bits, len(b)-at+wordBytes)
 	binary.LittleEndian.PutUint64(r.bits[copy(r.bits, b[at:]):], 0)
 	return nil
@@ -194,6 +225,12 @@ func (r *Run) Head(i int) *Head {
 	head := &r.heads[row.head]
 	head.Seq, head.T, head.Dur = row.seq, row.t, row.dur
 	return head
+}
+
+// Timing returns the part of row i's head that differs from row to row. Rows with the same shared head differ in nothing else of theirs.
+func (r *Run) Timing(i int) (seq, t int64, dur Num, shared *Head) {
+	row := &r.rows[i]
+	return row.seq, row.t, row.dur, &r.heads[row.head]
 }
 
 // Hidden reports whether row i is of a hidden app.
@@ -229,9 +266,13 @@ func (s Sieve) Passing(r *Run) RowSet {
 	if !leastPass && !s.passesConstants(r) {
 		return 0
 	}
-	passing := r.All()
+	passing, onlyZeroCanFail := r.All(), leastPass && r.staysShort
 	for _, c := range r.varying {
-		demand, least := s[c.column], r.least[c.column]
+		demand := s[c.column]
+		if onlyZeroCanFail && demand&onlyZero == 0 {
+			continue
+		}
+		least := r.least[c.column]
 		if (leastPass || meets(demand, least)) && meets(demand, least+(1<<(c.width%32)-1)<<tagBits) {
 			continue
 		}

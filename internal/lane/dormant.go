@@ -27,7 +27,8 @@ func (l *Lane) restoreSeated(state *State) (ok bool) {
 		}
 		d.slots, waiting = append(d.slots, uint32(h.slot)), waiting || h.flags&flagWaiting != 0
 		l.roster.Amend(uint32(h.slot), h.leftAt, h.remark)
-		l.seats[h.slot], l.frontiers[seat], l.irregular[seat] = seat, h.frontier, h.flags&(flagSteady|flagFinished) == 0
+		l.seats[h.slot], l.irregular[seat] = seat, h.flags&(flagSteady|flagFinished) == 0
+		l.moveFrontier(seat, h.frontier)
 		return true
 	})
 	// Every question reads the waiting reports.

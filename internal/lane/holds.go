@@ -64,16 +64,35 @@ func (l *Lane) Advance(logTime watermark.LogTime) {
 	if logTime.Now == l.logTime {
 		return
 	}
-	for seat, frontier := range l.frontiers {
-		// No report accounts for time after it was saved, whatever its timestamp says.
-		if frontier > logTime.Now && frontier != ledger.Settled && (!l.irregular[seat] || l.sessions[seat].ledger.Next() > 0) {
-			l.frontiers[seat] = logTime.Now
-		}
+	if l.furthest > logTime.Now {
+		l.capFrontiers(logTime.Now)
 	}
-	if !l.standsStill(logTime) {
-		l.watermark = max(l.watermark, l.leastHold(logTime, l.logTime))
+	if !l.standsStill(logTime) && !l.stillHeld(logTime) {
+		var least int64
+		least, l.holder = l.leastHold(logTime, l.logTime)
+		l.watermark = max(l.watermark, least)
 	}
 	l.logTime = logTime.Now
+}
+
+// capFrontiers sees to it that no report accounts for time after it was saved, whatever its timestamp says.
+func (l *Lane) capFrontiers(now int64) {
+	l.furthest = now
+	for seat, frontier := range l.frontiers {
+		switch {
+		case frontier <= now, frontier == ledger.Settled:
+		case l.irregular[seat] && l.sessions[seat].ledger.Next() == 0: // it is yet to join
+			l.furthest = max(l.furthest, frontier)
+		default:
+			l.frontiers[seat] = now
+		}
+	}
+}
+
+// stillHeld reports whether the session that last held the watermark lets it go no further. One straggler
+// holds a lane for hundreds of ticks, and the other sessions then need no look.
+func (l *Lane) stillHeld(logTime watermark.LogTime) bool {
+	return l.holder < len(l.frontiers) && l.frontiers[l.holder] <= l.watermark && l.limitAt(l.holder, &logTime, l.logTime) <= l.watermark
 }
 
 func (l *Lane) standsStill(logTime watermark.LogTime) bool {
@@ -90,37 +109,46 @@ func (l *Lane) Watermark(logTime watermark.LogTime) int64 {
 
 // Limit returns how far the sessions let a watermark go. It differs from Watermark only in that a new lane does not stand still.
 func (l *Lane) Limit(logTime watermark.LogTime) int64 {
-	return max(l.watermark, l.leastHold(logTime, never))
+	least, _ := l.leastHold(logTime, never)
+	return max(l.watermark, least)
 }
 
 // never is a time at which no session was heard.
 const never = -1
 
-// leastHold gives no margin to the sessions that were heard at the time justNow.
-func (l *Lane) leastHold(logTime watermark.LogTime, justNow int64) int64 {
-	least, slowest, inTime := logTime.Horizon(), logTime.Slowest(), logTime.Overdue+logTime.Margin()
+// leastHold gives no margin to the sessions that were heard at the time justNow. It also returns the seat that has that hold, or else 0.
+func (l *Lane) leastHold(logTime watermark.LogTime, justNow int64) (least int64, holder int) {
+	least, slowest := logTime.Horizon(), logTime.Slowest()
 	if l.silent > 0 {
 		least = min(least, logTime.Overdue)
 	}
 	if limit, ok := l.quietLimit(logTime); ok {
-		return min(least, limit)
+		return min(least, limit), 0
 	}
 	for seat, frontier := range l.frontiers {
-		switch {
-		case frontier >= least:
-		case frontier >= inTime && !l.irregular[seat]:
-			least = frontier // as its hold would say, without a wait for the session's memory
-		case least <= slowest && l.registered <= slowest:
-			return least // as no hold goes lower
-		default:
-			if hold := l.holdAt(seat); hold.Heard == justNow {
-				least = min(least, hold.LimitWhenHeard(logTime))
-			} else {
-				least = min(least, hold.Limit(logTime))
-			}
+		if frontier >= least {
+			continue
+		}
+		if least <= slowest && l.registered <= slowest {
+			break // as no hold goes lower
+		}
+		if limit := l.limitAt(seat, &logTime, justNow); limit < least {
+			least, holder = limit, seat
 		}
 	}
-	return least
+	return least, holder
+}
+
+// limitAt returns how far a session lets the watermark go, if its frontier is before the horizon.
+func (l *Lane) limitAt(seat int, logTime *watermark.LogTime, justNow int64) int64 {
+	if frontier := l.frontiers[seat]; frontier >= logTime.Overdue+logTime.Margin() && !l.irregular[seat] {
+		return frontier // as its hold would say, without a wait for the session's memory
+	}
+	hold := l.holdAt(seat)
+	if hold.Heard == justNow {
+		return hold.LimitWhenHeard(*logTime)
+	}
+	return hold.Limit(*logTime)
 }
 
 // Changed returns when the lane last changed, or when a session's allowance began, if that is later. It must follow Advance.

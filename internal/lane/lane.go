@@ -27,6 +27,8 @@ type Lane struct {
 	sessions []session // by seat
 	// frontiers is apart from sessions so that each tick scans little memory.
 	frontiers []int64
+	// furthest is at least every frontier that is not settled.
+	furthest int64
 	// irregular marks the sessions that are neither steady nor finished, whose frontier does not tell what they owe.
 	irregular []bool
 	// debtors is nil unless a large lane has been asked for its debts since the last seal.
@@ -39,6 +41,8 @@ type Lane struct {
 
 	time      watermark.LogTime // as of the latest Advance
 	watermark int64
+	// holder is the seat that last held the watermark. It only saves work, so copies may differ in it.
+	holder int
 	// silent counts the departed that never said that they had ended. They keep the watermark at the overdue time.
 	silent  int
 	logTime int64 // LogTime.Now when the watermark last advanced
@@ -196,8 +200,17 @@ func (l *Lane) hold(seat uint32) {
 // setFrontier must follow every change of a seat but a steady session's next report.
 func (l *Lane) setFrontier(seat uint32, frontier int64) {
 	s := &l.sessions[seat]
-	l.frontiers[seat], l.irregular[seat] = frontier, !s.steady && !s.ledger.Finished()
+	l.moveFrontier(seat, frontier)
+	l.irregular[seat] = !s.steady && !s.ledger.Finished()
 	l.noteChange(seat)
+}
+
+// moveFrontier is the only way in which one may rise.
+func (l *Lane) moveFrontier(seat uint32, frontier int64) {
+	l.frontiers[seat] = frontier
+	if frontier != ledger.Settled {
+		l.furthest = max(l.furthest, frontier)
+	}
 }
 
 // Late counts the reports that end in the span, and the sessions present in it, that were saved behind the watermark.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 
 	"example.com/freezeframe/internal/lane"
@@ -88,5 +89,40 @@ func TestARunIsSavedAsItsRowsWouldBeInAFractionOfTheMemory(t *testing.T) {
 		if !reflect.DeepEqual(sealedContent(t, byRow, books[0]), sealedContent(t, byRun, books[1])) {
 			t.Errorf("%d tracks: the lanes differ", tracks)
 		}
+	}
+}
+
+func TestRunsOfAClockThatStepsLeaveTheLaneAsTheirRowsDo(t *testing.T) {
+	runs := 0
+	for seed := range uint64(100) {
+		rng := rand.New(rand.NewPCG(seed, 9))
+		byRow, byRun := lane.New(0, start), lane.New(0, start)
+		byRow.Register(nthSession(0, start), start)
+		byRun.Register(nthSession(0, start), start)
+		var packer report.Packer
+		var row report.Row
+		for reports := range slices.Chunk(history(rng), 3+rng.IntN(10)) {
+			for _, r := range reports {
+				save(t, byRow, 0, r)
+				row.Set(r)
+				packer.Add(row.Append(nil))
+			}
+			if err := byRun.SetLayout(0, report.AppendLayout(nil, reports[0])); err != nil {
+				t.Fatal(err)
+			}
+			if byRun.SaveRun(0, packer.Append(nil), new(lane.Scratch)) > 0 {
+				runs++
+			} else {
+				for _, r := range reports {
+					save(t, byRun, 0, r)
+				}
+			}
+			if byRun.Holding(0) != byRow.Holding(0) || !reflect.DeepEqual(byRun.Ledger(0), byRow.Ledger(0)) {
+				t.Fatalf("seed %d: the lanes differ after the run from seq %d", seed, reports[0].Seq)
+			}
+		}
+	}
+	if runs < 500 {
+		t.Errorf("only %d runs were saved whole", runs)
 	}
 }

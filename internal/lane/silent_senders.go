@@ -6,7 +6,6 @@ import (
 	"example.com/freezeframe/internal/diagnosis/relaysign"
 	"example.com/freezeframe/internal/diagnosis/stat"
 	"example.com/freezeframe/internal/lane/clock"
-	"example.com/freezeframe/internal/lane/votes"
 	"example.com/freezeframe/report"
 )
 
@@ -17,7 +16,9 @@ const searchedSeats = 256
 // all those times would cost about as much as saving them. So it passes over a sender whose latest report, of about that time, says so.
 // A word that is still on its way only makes it note more, so the order of the reports changes no incident.
 func (l *Lane) noteVanished(slot uint32, layout *report.Layout, stamp *clock.Stamp, scratch *Scratch) {
-	clear(scratch.senders)
+	if len(scratch.senders) > 0 {
+		clear(scratch.senders)
+	}
 	saidOff := func(t *report.Received) bool {
 		if !stamp.Anchored || l.activeSessions() > searchedSeats {
 			return false
@@ -37,7 +38,7 @@ func (l *Lane) noteVanished(slot uint32, layout *report.Layout, stamp *clock.Sta
 		return at >= 0
 	}
 	if relaysign.Vanished(layout, &scratch.row, saidOff) {
-		l.voter.NoteVanished(stamp, votes.Reporter{Slot: slot, Seated: l.activeSessions()})
+		l.voter.NoteVanished(stamp, l.reporter(slot))
 	}
 }
 

@@ -27,7 +27,7 @@ func (l *Lane) ForgiveDoubtfulDebts() {
 		if saved.Gaps() == 0 && saved.Tip.First == 0 && saved.Next() > 1 {
 			furthest = max(furthest, saved.Tip.Reach) // even if no exchange has confirmed the client's clock yet
 		}
-		l.frontiers[seat] = max(l.frontiers[seat], furthest)
+		l.moveFrontier(uint32(seat), max(l.frontiers[seat], furthest))
 	}
 }
 

@@ -49,10 +49,6 @@ func StampOf(h *report.Head) (s Stamp) {
 // Set is StampOf in place.
 func (s *Stamp) Set(h *report.Head) {
 	own, anchored := anchor(h.T, h.Clock())
-	s.set(h, own, anchored)
-}
-
-func (s *Stamp) set(h *report.Head, own Placement, anchored bool) {
 	s.Seq, s.T, s.Dur, s.Anchored, s.Own.End, s.Own.Err, s.Last = h.Seq, h.T, h.Duration(), anchored, own.End, own.Err, h.Last.On()
 }
 
@@ -89,9 +85,9 @@ func bounds(t int64, e *report.Exchange) (low, high int64) {
 }
 
 // driftSince is how far a clock's offset can have moved from an exchange to t.
-func driftSince(sent, t int64) int64 {
-	return 1 + int64(uint64(abs(t-sent))/driftEvery)
-}
+func driftSince(sent, t int64) int64 { return driftAfter(abs(t - sent)) }
+
+func driftAfter(elapsed int64) int64 { return 1 + int64(uint64(elapsed)/driftEvery) }
 
 // between places t by the least and the most that the clock's offset can be.
 func between(t, low, high int64) Placement { return placed(t+(low+high)>>1, (high-low+1)/2) }

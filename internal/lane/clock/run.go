@@ -11,16 +11,17 @@ func SetRun(stamps []Stamp, run *report.Run) {
 	var shared *report.Head
 	var best tightest
 	for i := range stamps {
-		head := run.Head(i)
+		seq, t, dur, head := run.Timing(i)
 		if head != shared {
 			shared = head
 			best.choose(head.Clock())
 		}
-		low, high := best.low-driftSince(best.lowSent, head.T), best.high+driftSince(best.highSent, head.T)
-		if head.T >= best.from && low <= high {
-			stamps[i].set(head, between(head.T, low, high), true)
+		low, high := best.low-driftAfter(t-best.lowSent), best.high+driftAfter(t-best.highSent)
+		if s := &stamps[i]; t >= best.from && low <= high {
+			own := between(t, low, high)
+			s.Seq, s.T, s.Dur, s.Anchored, s.Own.End, s.Own.Err, s.Last = seq, t, dur.Or(report.DefaultDur), true, own.End, own.Err, head.Last.On()
 		} else {
-			stamps[i].Set(head)
+			s.Set(run.Head(i))
 		}
 	}
 }
