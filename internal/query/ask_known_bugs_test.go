@@ -2,7 +2,6 @@ package query_test
 
 import (
 	"testing"
-	"time"
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lib/knownbug"
@@ -49,15 +48,5 @@ func TestAForeignFreezeWordOfAnotherThingGetsNoAllClear(t *testing.T) {
 	v, err := talk{}.rooms(t).Service().Ask(t.Context(), "Anna, sala 1, a las 20:12 se quedó congelado el chat", "UTC", query.Options{})
 	if err == nil && v.Reading.Complaint == verdict.OfFreeze && v.Side == verdict.None {
 		t.Error("the chat gets an all-clear")
-	}
-}
-
-func TestAMailWithASlowDateIsReadUpToTheMinuteThatItNames(t *testing.T) {
-	if knownbug.Expect(t, "ends before the minute") {
-		return
-	}
-	mail := "From: Anna <anna@example.com>\nDate: " + time.UnixMilli(at(-5)).UTC().Format(time.RFC1123Z) + "\n\nRoom 1 froze at 20:12."
-	if v := orPanic(talk{}.rooms(t).Service().Ask(t.Context(), mail, "UTC", query.Options{At: at(3600)})); v.Reading.To <= at(0) {
-		t.Errorf("%s ends before the minute that it names", v.Reading.Text)
 	}
 }

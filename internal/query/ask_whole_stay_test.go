@@ -2,10 +2,12 @@ package query_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/storage/recording"
@@ -101,5 +103,30 @@ func TestATicketsSpanDoesNotDependOnTheReports(t *testing.T) {
 				t.Errorf("%+v in room %d: got %+v and %v", ticket, i, v, err)
 			}
 		}
+	}
+}
+
+// Her picture stops at 20:12:25, and she writes at 20:12:40. Nothing but the mail's own date need tell when that was.
+func TestAMailWithASlowDateGetsNoAllClear(t *testing.T) {
+	asked := func() time.Time { return time.UnixMilli(at(2 * 3600)) }
+	healthy, faulty := query.New(talk{}.rooms(t), asked), query.New(talk{edit: outage}.rooms(t), asked)
+	for _, slow := range []int64{45, 90, 116, 150} {
+		for _, arrived := range []int64{0, at(41), at(125), at(3600)} {
+			for _, words := range []string{"froze at 20:12", "just froze", "froze around 8:12pm", "has been freezing since 20:12"} {
+				mail := fmt.Sprintf("From: Anna <anna@example.com>\nDate: %s\n\nMy video in room 1 %s.", time.UnixMilli(at(40-slow)).UTC().Format(time.RFC1123Z), words)
+				v, err := faulty.Ask(t.Context(), mail, "UTC", query.Options{At: arrived})
+				offered := err != nil && slices.ContainsFunc(apierr.From(err).Choices, func(c apierr.Choice) bool { return c.Episode != nil })
+				blamed := err == nil && v.Culprit == "u-Anna"
+				if !blamed && (!offered || words == "froze at 20:12") {
+					t.Errorf("%q, %d s slow, at %d: got %+v and %v", words, slow, arrived, v, err)
+				}
+				if v, err := healthy.Ask(t.Context(), mail, "UTC", query.Options{At: arrived}); words == "froze at 20:12" && (err != nil || v.Side != verdict.None) {
+					t.Errorf("%d s slow, at %d, with no fault: got %+v and %v", slow, arrived, v, err)
+				}
+			}
+		}
+	}
+	if v, err := faulty.Ask(t.Context(), "Anna, room 1, it froze at 20:12", "UTC", query.Options{At: at(-5)}); !apierr.Is(err, apierr.Invalid) {
+		t.Errorf("a ticket from just before the minute that it names got %+v and %v", v, err)
 	}
 }

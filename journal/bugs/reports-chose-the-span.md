@@ -10,6 +10,6 @@
 
 **Test.** `TestATicketsSpanDoesNotDependOnTheReports`. The test of "since" now expects the second of the writing, where it had the end of that minute.
 
-**What that broke.** A further test found two wrong all-clears. A mail whose `Date` was 45 s slow was cut before its freeze, so one that is dated up to two minutes before `at` now counts as written at `at`. And the desk dated a chat by its first complaint, and now takes the last (`TestAChatCountsAsWrittenWithItsLastWordsOnTheTrouble`). The first bound overlooked that a date's seconds are not read, so it is now up to three. With no `at` or a slower delivery, a slow `Date` still cuts too early, and the freeze shows only in `other_times`.
+**What that broke.** A further test found two wrong all-clears. A mail whose `Date` was 45 s slow was cut before its freeze, so one that is dated up to two minutes before `at` now counts as written at `at`. And the desk dated a chat by its first complaint, and now takes the last (`TestAChatCountsAsWrittenWithItsLastWordsOnTheTrouble`). The first bound overlooked that a date's seconds are not read, so it is now up to three. With no `at` or a slower delivery, a slow `Date` [still cut too early](slow-date-cuts-the-freeze.md).
 
 **Cost.** A ticket that is written within its span takes one more round, as the first is asked before the span is cut. Its span is shorter than the table's.

@@ -40,7 +40,7 @@ type listing struct {
 // readings lists what the ticket may mean for one person. If unheard, their open stays count for as long as they may have lasted.
 func (r *Split) readings(p *Person, t *Times, unheard bool) *Readings {
 	l := &listing{Times: t, split: r, person: p, stays: t.presence(p, unheard), text: r.marked(t.source, p)}
-	rs := &Readings{person: p.Candidate, complainant: p, text: l.text, doubt: t.untimed}
+	rs := &Readings{person: p.Candidate, complainant: p, text: l.text, times: t, doubt: t.untimed}
 	plain := len(t.newer)+len(t.older) == 0 && t.source.sender == "" && t.source.locations == nil && l.text.plain() && !l.leavesADay()
 	if t.untimed == "" {
 		l.stateTimes()

@@ -99,12 +99,17 @@ func (t *Times) sentAt(sent *option) time.Time {
 	return time.UnixMilli(min(latest, t.written.UnixMilli())).In(t.written.Location())
 }
 
-// endOfWriting returns the first second of which a text that was written at some time cannot tell. One on the full minute may have lost its seconds.
+// endOfWriting returns the first second of which a text that was written at some time cannot tell.
 func (t *Times) endOfWriting(written time.Time) int64 {
 	// A mail is dated by its writer's clock, and a ticket that has a time by a better one.
 	if sentAtOnce := t.arrived.UnixMilli() != t.now && t.arrived.Sub(written).Milliseconds() <= slowClock; sentAtOnce {
 		written = t.arrived
 	}
+	return endOf(written)
+}
+
+// endOf returns the second that follows a time. One on the full minute may have lost its seconds.
+func endOf(written time.Time) int64 {
 	if at := written.UnixMilli(); at%minute == 0 {
 		return at + minute
 	}
@@ -114,18 +119,55 @@ func (t *Times) endOfWriting(written time.Time) int64 {
 // WrittenBy returns the first second of which the ticket's newest message cannot tell.
 func (t *Times) WrittenBy() int64 { return t.endOfWriting(t.followedUp) }
 
+// writingOf returns when the words on a span were written.
+func (t *Times) writingOf(span clock.Span) time.Time {
+	// A span that begins later than a quoted mail is one that a newer mail may tell of.
+	if span.From < t.written.Truncate(time.Minute).UnixMilli() && t.written.Before(t.followedUp) {
+		return t.written
+	}
+	return t.followedUp
+}
+
 // UpToWriting ends a span where its words were written, as they cannot be about what came later. No report has a say in that,
 // so a ticket keeps its span. Unless dated, the ticket counts as written when it is asked, and only a mail's own date can end a span.
 func (t *Times) UpToWriting(span clock.Span, dated bool) clock.Span {
-	written := t.followedUp
-	// A span that begins later than a quoted mail is one that a newer mail may tell of.
-	if span.From < t.written.Truncate(time.Minute).UnixMilli() && t.written.Before(written) {
-		written = t.written
+	written := t.writingOf(span)
+	end := t.endOfWriting(written)
+	if cuts := span.From < end && end < span.To; !cuts || !dated && written.UnixMilli() == t.now {
+		return span
 	}
-	if end := t.endOfWriting(written); span.From < end && (dated || written.UnixMilli() != t.now) {
-		span.To = min(span.To, end)
+	// A mail that names a minute after its own date shows that date to be slow.
+	if arrived := endOf(t.arrived); end < arrived {
+		end = min(t.namedUntil(clock.Span{From: end, To: span.To}), arrived)
 	}
-	return span
+	return clock.Span{From: span.From, To: end}
+}
+
+// namedUntil returns the end of the last minute that the text names within a span, or else the span's start.
+func (t *Times) namedUntil(within clock.Span) int64 {
+	until := within.From
+	for _, o := range t.options {
+		if o.relative || o.atJoin {
+			continue
+		}
+		o.moment = &moment{clock: o.clock, instant: o.instant, shift: o.shift, oneMinute: true}
+		for _, named := range t.spansUpToWriting(&o, []clock.Span{within}, false) {
+			if named.From >= within.From {
+				until = max(until, min(named.To, within.To))
+			}
+		}
+	}
+	return until
+}
+
+// ifClockSlow returns the time past the writing that a reading would have too if the ticket were dated too early. It may be empty.
+func (t *Times) ifClockSlow(span clock.Span) clock.Span {
+	end := t.endOfWriting(t.writingOf(span))
+	if reachesWriting := span.From < end && end <= span.To; !reachesWriting {
+		return clock.Span{}
+	}
+	latest := max(min(end+slowClock, endOf(t.arrived)), t.namedUntil(clock.Span{From: end, To: span.To}))
+	return clock.Span{From: end, To: min(latest, t.now)}
 }
 
 // afterWriting reports whether a time had not come when the ticket was written.

@@ -32,7 +32,8 @@ type Readings struct {
 	person      apierr.Candidate
 	complainant *Person
 	// text is the time's message, with the names and the room marked.
-	text *message
+	text  *message
+	times *Times
 	// stated are those that the text points to. Only evidence can tell them apart, so without any the ticket is asked back.
 	stated []Reading
 	// guessed are the times among those that are only offered, even if they alone have an episode.
@@ -214,8 +215,9 @@ func (rs *Readings) Weigh(evidence Evidence) (Reading, error) {
 			return Reading{}, err
 		}
 		return Reading{}, rs.ask(rs.doubt, likely, more)
-	case rs.remote == nil:
-		return likely[0].Reading, nil
+	}
+	if err := rs.doubtDate(s, likely[0]); err != nil || rs.remote == nil {
+		return likely[0].Reading, err
 	}
 	elsewhere, err := evidence.Elsewhere(rs.stated)
 	if err != nil {
@@ -237,6 +239,21 @@ func (rs *Readings) Weigh(evidence Evidence) (Reading, error) {
 		})
 	}
 	return likely[0].Reading, rs.contradiction(likely[0], slices.DeleteFunc(remote, func(j judged) bool { return !j.faulty() }))
+}
+
+// doubtDate returns a question if a reading with no episode ends at the writing, and a slow clock may have cut its episode off.
+func (rs *Readings) doubtDate(s *scales, read judged) error {
+	later := read.Reading
+	later.Span.Span = rs.times.ifClockSlow(read.Span.Span)
+	if later.Empty() {
+		return nil
+	}
+	found, err := s.weigh([]Reading{later})
+	if err != nil || !found[0].faulty() {
+		return err
+	}
+	who := Person{Candidate: read.Person}
+	return rs.ask(fmt.Sprintf("No episode of %s is known up to the ticket's date, but they had one just after it, and that date may be too early", who.label()), []judged{read}, found)
 }
 
 // otherEpisodes judges some readings, and returns those that have another episode than the one that fits.
