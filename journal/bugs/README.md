@@ -826,3 +826,4 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [Two live scenes on mediasoup failed now and then](unsteady-browser-scenes.md).
 - [A machine's stalls failed two browser scenes](browser-scenes-on-a-stalled-machine.md).
 - [The upgrade's tests began to fail at a certain hour](fixture-tokens-expired.md).
+- [A test of memory failed one run in six](first-question-pays.md).

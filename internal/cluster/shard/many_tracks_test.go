@@ -45,6 +45,8 @@ func askBesideAFlood(t *testing.T, floodReports int, mostBytes uint64, place fun
 			return err
 		},
 	} {
+		// The first question pays for reading the windows, so each gets a shard that has read none.
+		r.restart(r.shards[0])
 		before := allocatedSoFar()
 		if err := ask(); err != nil {
 			t.Errorf("%s: %v", name, err)

@@ -331,6 +331,10 @@ func intern[T comparable](ids map[T]uint32, list *[]T, value T) uint32 {
 	if !known {
 		id = uint32(len(*list))
 		ids[value] = id
+		// Append grows a long list by a quarter at a time, which leaves four times its size behind as garbage.
+		if len(*list) == cap(*list) {
+			*list = slices.Grow(*list, len(*list))
+		}
 		*list = append(*list, value)
 	}
 	return id
