@@ -47,7 +47,7 @@ A true vouch must restore service even if another shard stays down. So a shard s
 That comes to four rules, in shard/unheard.go.
 
 - No lane is listed or disowned until every shard is heard. A room that is seen to lack sessions answers 503 meanwhile.
-- A session that the home does not know waits, unless its `joined_at` is later than the vouch. One without `joined_at` may be a repeat, so it waits too.
+- A session that the home does not know waits, unless it is joining just now and after the vouch. One without `joined_at` may be a repeat, so it waits too.
 - A newcomer goes only into the home lane, so no lane number is given out. A home that is made anew is then in no lane's name, and takes the lost home's id when its lanes turn up.
 - A room is not passed to a home that was added after the lost entries began.
 
@@ -56,7 +56,7 @@ Reports, renewals of known sessions, tickets, and newcomers to small rooms go on
 ## Lanes and disks of 5.0.0
 
 A further lane of 5.0.0 has no date of its last registration, so the date of its last change stands in. That offers more lanes than are needed, and listing one again does no harm.
-A disk from before the upgrade replays at version 7, where no era may begin or be noted. So the entry that raises it begins the era, if the era's number, which is a second, is under ten minutes old. It then asks for all its lanes, as it cannot tell how far back it went. Doing that for any earlier vouch would hold shards in the upgrade of every cluster that has ever had one.
+A disk from before the upgrade replays at version 7, where no era may begin or be noted. So the entry that raises it begins the era. If the era's number, which is a second, is under ten minutes old, it asks for all its lanes, as it cannot tell how far back it went. After an older vouch it asks [only for those that were in use then](bugs/vouch-long-before-the-upgrade.md).
 
 ## Wrong turns
 
@@ -73,8 +73,8 @@ The lanes that are made after a vouch or a restore have ids of six or seven byte
 
 ## What is left
 
-A vouch more than ten minutes before the upgrade to cluster version 8 is complete is not mended, as 5.0.0 applies the same log.
-A session whose `joined_at` lay more than 5 s ahead at a false vouch passes for a newcomer. If its lane is on a shard that is down, a repeat gives it a second place in the home lane: `TestASessionThatWasRegisteredLongBeforeItJoinsKeepsItsPlaceOnAnUnheardShard`.
+Of several vouches before the upgrade to cluster version 8, only the last is mended, as a log keeps only that one's date.
+A session that was registered ahead passes for a newcomer in the five minutes from its `joined_at`. If its lane is on a shard that is down, a repeat then gives it a second place in the home lane: `TestASessionThatWasRegisteredAheadKeepsItsPlaceThoughItIsRepeatedAsItJoins`.
 If all founding shards go back together, as among three nodes, none remembers a sign-out that only the lost copies had.
 
-If a false vouch revives an erased room and a later meeting joins it, the repeat takes only the erased meeting's names. Its sessions and reports share a lane, and so windows and votes, with the later one's. Parting them would mean giving every room a new lane for its first newcomer after any vouch, true ones included, as 3.0.0 did after a restore. I did not build that. `TestAMeetingThatAFalseVouchRevivedGoesThoughALaterOneHasJoinedIt` shows the case.
+If a false vouch revives an erased room and a later meeting joins it, the erased one is [sifted out](sifting-by-the-slot.md), which leaves some of its bytes.

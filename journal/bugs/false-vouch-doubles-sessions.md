@@ -11,3 +11,5 @@
 **Test.** `TestTheLanesOfAnUnheardShardAreNeitherGivenUpNorDoubled`, and `TestOnlyWhatAnUnheardShardMayHaveWaitsForIt` for what must go on.
 
 **Cost.** While another shard is down after a vouch, true or false, other registrations get 503. That includes a new session without `joined_at`. At other times a registration does two more atomic loads.
+
+**Registered ahead.** A session whose `joined_at` lay ahead at the vouch still passed for a newcomer. Now a newcomer must also be joining just then: at most 5 s ahead or five minutes ago, and with no `left_at` (`TestASessionThatWasRegisteredLongBeforeItJoinsKeepsItsPlaceOnAnUnheardShard`). So registering ahead waits too, while a shard is unheard. A repeat within those five minutes is byte for byte a newcomer's registration, and is still doubled.

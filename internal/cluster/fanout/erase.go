@@ -332,7 +332,7 @@ func (e *erasure) eraseLanes(ctx context.Context) (command.Result, error) {
 
 // end gives the home lane the erasure's last command.
 func (e *erasure) end(ctx context.Context, last command.Erase) error {
-	last.Lane, last.Participant, last.Repeats = e.first.Lane, e.first.Participant, e.first.Repeats
+	last.Lane, last.Participant, last.Repeats, last.Sifts = e.first.Lane, e.first.Participant, e.first.Repeats, e.first.Sifts
 	last.Basis = e.first.Basis.AnyNames()
 	return done(e.router.proposeThawed(ctx, e.home, command.KindErase, &last))
 }

@@ -87,6 +87,10 @@ func (e *erasure) eraseInLane(ctx context.Context, shard uint32, c command.Erase
 	for apierr.Is(err, apierr.Overloaded) && sleep.For(ctx, thawCheck) {
 		err = e.buryAt(ctx, e.home, e.room, result.Erased, c.Now)
 	}
+	if err == nil && len(result.Unplaced) > 0 {
+		unplace := &command.Erase{Lane: e.first.Lane, Sifts: true, Unplaced: result.Unplaced, Basis: e.first.Basis.AnyNames()}
+		err = done(e.router.proposeThawed(ctx, e.home, command.KindErase, unplace))
+	}
 	if err != nil || c.OfName() {
 		return result.Quoted, err
 	}

@@ -11,12 +11,13 @@ import (
 	"example.com/freezeframe/report"
 )
 
-// EraseUndoneRoom is EraseAgain for a room in the backup of a cluster that a release before 4.0.0 had restored, and that
-// may have served without repeating the erasure. If a later meeting has joined the erased one there, the two cannot be
-// parted. The later one must not be lost, so the earlier one then loses only its names.
+// EraseUndoneRoom is EraseAgain for a room that may have served since the erasure was undone, by a false vouch or by a restore
+// of a release before 4.0.0. A later meeting that has joined the erased one must not be lost, so the earlier one is then
+// sifted out. It loses only its names if the erasure is from before 4.0.0, or an upgrade from 5.0.0 is not complete.
 // The erased sessions, where they are known, keep one that was registered ahead from passing for a later meeting.
 func (x *Erasures) EraseUndoneRoom(ctx context.Context, room string, at int64, erased []command.ErasedSession) error {
-	standing, err := x.newErasure(room, "", at).look(ctx)
+	e := x.newErasure(room, "", at)
+	standing, err := e.look(ctx)
 	if err != nil {
 		return err
 	}
@@ -45,6 +46,10 @@ func (x *Erasures) EraseUndoneRoom(ctx context.Context, room string, at int64, e
 	if !wentOn {
 		return x.EraseAgain(ctx, room, "", at)
 	}
+	// A release that named no sessions spared those that were registered ahead, and sifting would take them.
+	if len(erased) > 0 && x.router.knowsEras() {
+		return e.sift(ctx)
+	}
 	for participant := range earlier {
 		// One who has only the later meeting's sessions counts as unknown.
 		if err := x.EraseAgain(ctx, room, participant, at); err != nil && !apierr.Is(err, apierr.UnknownParticipant) {
@@ -55,4 +60,19 @@ func (x *Erasures) EraseUndoneRoom(ctx context.Context, room string, at int64, e
 		slog.Warn("an erased meeting has come back into one room with a later one, so it has lost only its names; erase the room if both must go", "room", room)
 	}
 	return nil
+}
+
+// sift takes the erased meeting out of each lane, and ends at the home, whose tombstone then says that all is done.
+func (e *erasure) sift(ctx context.Context) error {
+	if _, err := e.look(ctx); err != nil {
+		return err
+	}
+	e.first.Sifts = true
+	if err := e.eraseRoom(ctx); err != nil {
+		return err
+	}
+	if _, err := e.sweep(ctx, e.room, "", e.first.Repeats); err != nil {
+		return err
+	}
+	return e.announceErasure(ctx)
 }

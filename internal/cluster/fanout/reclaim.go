@@ -31,7 +31,7 @@ const (
 func (r *Router) Reclaim(ctx context.Context, id uint32, era shard.Era) error {
 	holdings := make([]shard.Holdings, r.cluster.Shards())
 	unheard := forEachShard(len(holdings), func(other uint32) (err error) {
-		holdings[other], err = readInTime[shard.Holdings](ctx, r, other, holdingsMethod, shard.HoldingsQuestion{For: id, Since: era.LostFrom - lostMargin})
+		holdings[other], err = readInTime[shard.Holdings](ctx, r, other, holdingsMethod, shard.HoldingsQuestion{For: id, Since: era.LostFrom - lostMargin, Until: era.LostUntil})
 		return err
 	})
 	var work errgroup.Group

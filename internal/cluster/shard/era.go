@@ -26,8 +26,8 @@ const (
 	// A skip leads to the second since idEpoch, the start of 2026, shifted by idsPerSecondBits. No shard makes as many lanes in a second.
 	// lastIDSecond keeps the ids below the bits that homeID gives to the shard.
 	idEpoch, idsPerSecondBits, lastIDSecond = 1767225600, 16, math.MaxInt32
-	// raisedWithin, in seconds, is far more than a shard's first leader after a vouch takes to tell it the cluster's version.
-	raisedWithin = 600
+	// raisedWithin, in ms, is far more than a shard's first leader after a vouch takes to tell it the cluster's version.
+	raisedWithin = 600_000
 )
 
 var errHeld = apierr.New(apierr.Unavailable, "a shard is making up for what a vouch may have undone; try again")
@@ -37,6 +37,8 @@ type Era struct {
 	Number uint64 `cbor:",omitempty"`
 	// LostFrom is the log time after which entries may have been lost.
 	LostFrom int64 `cbor:",omitempty"`
+	// LostUntil is set if the vouch came long before the shard had erasFrom. No lane that began later is lost, and no ids were skipped.
+	LostUntil int64 `cbor:",omitempty"`
 	// Reclaiming says that some other shard has yet to be asked, and Held that the shard does not serve.
 	Reclaiming, Held bool `cbor:",omitempty"`
 	// Latest rises with each era, also after a restore has set the Number back.
@@ -101,7 +103,7 @@ func (s *Shard) beginEra() {
 	if !era.Reclaiming {
 		era.LostFrom, era.RoomShards, era.FirstNewFrom = s.counters.Timekeeper.LogTime.Now, s.counters.Settings.Cluster.RoomShards, 0
 	}
-	era.Number, era.Reclaiming, era.Held, era.NewFrom = s.logEra, true, true, 0
+	era.Number, era.Reclaiming, era.Held, era.NewFrom, era.LostUntil = s.logEra, true, true, 0, 0
 	era.Latest = max(era.Latest+1, era.Number)
 	s.counters.LostIDs.SkipDue = true
 	s.publishSettings()
@@ -109,15 +111,25 @@ func (s *Shard) beginEra() {
 }
 
 // noteFirstEra is for the entry that raises the shard to erasFrom. That follows at once on a vouch which has taken the shard back
-// to before the upgrade. An older vouch is past mending, unless it has left the shard empty.
+// to before the upgrade. After an older vouch, it looks only for the lanes that were in use at the time.
 func (s *Shard) noteFirstEra() {
-	justVouched := s.counters.Timekeeper.LogTime.Now/1000-idEpoch < int64(s.logEra)+raisedWithin
-	if s.logEra > 0 && (justVouched || s.counters.LastLane == 0) {
-		// The earlier version keeps no date of the vouch, so this goes on as if from an era that has lost all.
-		s.counters.Settings.Era.Reclaiming = true
+	era, logTime, vouched := &s.counters.Settings.Era, s.counters.Timekeeper.LogTime, (idEpoch+int64(s.logEra))*1000
+	losesAll := logTime.Now < vouched+raisedWithin || s.counters.LastLane == 0
+	// A lane that no home lists takes reports for as long as its tokens work.
+	mayHaveOrphans := vouched+tokenLife >= logTime.Now-s.Settings().Retention
+	if s.logEra > 0 && (losesAll || mayHaveOrphans) {
+		// The earlier version keeps no date of what the vouch has lost, so this goes on as if from an era that has lost all.
+		era.Reclaiming = true
+		if !losesAll {
+			era.LostFrom, era.RoomShards = vouched-raisedWithin, s.Settings().RoomShards
+		}
 		s.beginEra()
+		if !losesAll {
+			era.LostUntil = vouched + raisedWithin
+			s.publishSettings()
+		}
 	}
-	s.counters.Settings.Era.Number = s.logEra
+	era.Number = s.logEra
 }
 
 // noteNewLog is for the first entry of a log, whose eras count from 0 again. A shard that has a time then is from a backup.

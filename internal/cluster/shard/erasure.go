@@ -14,6 +14,7 @@ import (
 	"example.com/freezeframe/internal/cluster/shard/tombstone"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/watermark"
+	"example.com/freezeframe/internal/lib/apierr"
 )
 
 // This file joins the shard to the packages eraser, tombstone and erasurelist.
@@ -36,6 +37,16 @@ func (s *Shard) erase(c *command.Erase) (command.Result, error) {
 	h, result, stop, err := s.guard(&intent{lane: c.Lane, basis: c.Basis})
 	if stop {
 		return result, err
+	}
+	switch {
+	case c.Sifts && s.replaysBefore(erasFrom):
+		return refused(apierr.Unavailable, "a shard has yet to hear that the upgrade is complete; try again")
+	case c.Sifts && s.frozen():
+		return refused(apierr.Overloaded, "a backup is starting; try again in a moment")
+	case c.Sifts && len(c.Unplaced) > 0:
+		return result, s.unplace(h, c.Unplaced)
+	case c.Sifts:
+		return s.sift(c, h)
 	}
 	result, err = s.eraser().Erase(c, s.erasable(h))
 	if err == nil && result.Repeated && !c.OfName() && h != nil && h.head.Regained != nil {

@@ -149,12 +149,10 @@ func (s *Shard) VotesOf(note votes.Change) (changes []incident.Change, _ error) 
 }
 
 // extentOf covers the seconds in which a whole lane's reports have voted.
-func extentOf(l *lane.Lane) (span clock.Span) {
+func extentOf(l *lane.Lane) clock.Span {
 	// A report with no time exchange votes by its own clock, though its neighbours may place it elsewhere.
 	const marginMs = 15 * 60_000
-	for slot := range l.Endings() {
-		span = span.Cover(l.Ledger(slot).Extent())
-	}
+	span := reportedIn(l)
 	if span.Empty() {
 		return span
 	}

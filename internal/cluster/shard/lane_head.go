@@ -50,6 +50,11 @@ type head struct {
 	Regained *regained `cbor:",omitempty"`
 	// Lacking is the Era.Latest in which a home learned that it has lost some of its room.
 	Lacking uint64 `cbor:",omitempty"`
+	// Sifted is a time before which the lane's votes are those of an erased meeting that was taken out of it. Shard.mu guards it.
+	Sifted int64 `cbor:",omitempty"`
+	// That meeting's blocks are SiftedBlocks, or else the lane has had a new id in history since, which is History.
+	SiftedBlocks *siftedBlocks `cbor:",omitempty"`
+	History      uint64        `cbor:",omitempty"`
 
 	// The rest is set only after a restore by a release before 4.0.0. See restored_by_release3.go.
 
@@ -59,12 +64,9 @@ type head struct {
 	Rejoining bool `cbor:",omitempty"`
 	// Home is the room's, if this lane has taken the place of a restored one.
 	Home uint64 `cbor:",omitempty"`
-	// Sifted is the time of the latest erasure whose reports were taken out of the lane. Its votes before then are an erased room's.
-	Sifted int64 `cbor:",omitempty"`
-	// History is the id that its new blocks have in history, and Before is that of its reports from before the restore.
-	// Split is the shard's Splits when it last took any.
-	History, Before uint64 `cbor:",omitempty"`
-	Split           int    `cbor:",omitempty"`
+	// Before is the id in history of its reports from before the restore. Split is the shard's Splits when it last took any.
+	Before uint64 `cbor:",omitempty"`
+	Split  int    `cbor:",omitempty"`
 	// Spared has its earlier ids in history, of which the archive keeps a part for a thin backup.
 	Spared []uint64 `cbor:",omitempty"`
 }

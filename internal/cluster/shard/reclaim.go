@@ -19,10 +19,11 @@ import (
 // mostLanesSkipped is far more than a room can have on shards that are lost. It bounds the work of one command.
 const mostLanesSkipped = 10_000
 
-// HoldingsQuestion names a shard, and a time after which it may have lost its log.
+// HoldingsQuestion names a shard, and a time after which it may have lost its log. Until is an Era's LostUntil.
 type HoldingsQuestion struct {
 	For   uint32
 	Since int64
+	Until int64 `cbor:",omitempty"`
 }
 
 // Holdings is what one shard has that another should know of.
@@ -63,7 +64,8 @@ func (s *Shard) lanesHeldFor(ctx context.Context, q *HoldingsQuestion) (lanes []
 			return nil, err
 		}
 		// A lane has no date of its registrations from before erasFrom. They lie between its start and its last change.
-		if cmp.Or(h.Registered, h.Active) > max(0, q.Since) && !h.Erasing && !h.expired(s.LogTime()) {
+		inUse := cmp.Or(h.Registered, h.Active) > max(0, q.Since) && (q.Until == 0 || h.began() < q.Until)
+		if inUse && !h.Erasing && !h.expired(s.LogTime()) {
 			lanes = append(lanes, command.FurtherLane{Name: h.Name, Shard: s.id, Began: h.began(), Registered: max(h.Registered, h.began())})
 		}
 	}
@@ -165,19 +167,26 @@ func (s *Shard) homeFor(further *command.FurtherLane) (home *held, result comman
 		return home, result, err
 	}
 	erasedAt, err := s.tombstones().RoomErasedAt(name.Room)
-	lastUse, goesOn := erasedAt-1, home != nil && s.tookNewcomers(&home.head)
+	// Before erasFrom, lost ids were given out again, and the room may have been made anew by those who came since.
+	belated := s.Era().LostUntil != 0 && s.latestHome(name.Room) == s.id
+	madeAnew := belated && home != nil && home.head.Overflow == 0 && home.head.began() > further.Began
+	lastUse, goesOn := erasedAt-1, madeAnew || home != nil && s.tookNewcomers(&home.head)
 	if home != nil && !goesOn {
 		lastUse = max(lastUse, home.head.Registered, home.head.began())
 	}
-	madeInLostEntries := s.isLostID(further.Name.Home&(1<<homeShardShift-1)) && further.Began > lastUse
+	mayBeLost := s.isLostID(further.Name.Home&(1<<homeShardShift-1)) || belated && (home == nil || madeAnew)
+	madeInLostEntries := mayBeLost && further.Began > lastUse
 	if err != nil || !madeInLostEntries {
 		return nil, command.Result{Outdated: true}, err
 	}
 	if goesOn {
+		if err := s.siftEarlierRoom(home, further.Began); err != nil {
+			return nil, result, err
+		}
 		// No lane has this home's id in its name yet, so it can take the lost one's.
 		s.change(home)
 		defer home.mu.Unlock()
-		home.head.Regained = &regained{Home: further.Name.Home, Began: min(further.Began, home.head.began())}
+		home.head.Regained = &regained{Home: further.Name.Home, Began: further.Began}
 		return home, result, nil
 	}
 	if home != nil {

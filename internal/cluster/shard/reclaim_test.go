@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -42,7 +43,7 @@ func (r *rig) rollBack(s *rigShard, entries int, eras []int) []int {
 func (r *rig) reclaim(t *testing.T, home *rigShard, reached ...*rigShard) (disowned []command.FurtherLane) {
 	var lanes []command.FurtherLane
 	for _, s := range reached {
-		lanes = append(lanes, must(s.Holdings(t.Context(), &shard.HoldingsQuestion{For: home.id, Since: home.Era().LostFrom - 1})).Lanes...)
+		lanes = append(lanes, must(s.Holdings(t.Context(), &shard.HoldingsQuestion{For: home.id, Since: home.Era().LostFrom - 1, Until: home.Era().LostUntil})).Lanes...)
 	}
 	slices.SortFunc(lanes, func(a, b command.FurtherLane) int { return a.Name.Number - b.Name.Number })
 	early := len(reached) < len(r.shards)
@@ -193,11 +194,9 @@ func TestOnlyWhatAnUnheardShardMayHaveWaitsForIt(t *testing.T) {
 	}
 }
 
-func TestASessionThatWasRegisteredLongBeforeItJoinsKeepsItsPlaceOnAnUnheardShard(t *testing.T) {
-	if knownbug.Expect(t, "has a second place") {
-		return
-	}
-	r := newRig(2, 1, start, 20_000, shortRetention)
+// repeatedAhead registers a guest an hour ahead, in entries that a vouch loses. It reports whether a repeat some time later doubles them.
+func repeatedAhead(t *testing.T, after, leftAfter int64) (doubled bool) {
+	r := newRig(2, 1, start, 20_000, 1<<32)
 	defer r.close()
 	home, entries := r.shardOf("room", 0), len(r.shardOf("room", 0).log)
 	guest := report.Session{ID: "guest", Participant: "u", JoinedAt: r.now + 3_600_000}
@@ -205,7 +204,28 @@ func TestASessionThatWasRegisteredLongBeforeItJoinsKeepsItsPlaceOnAnUnheardShard
 	token := r.seat(guest)
 	r.rollBack(home, entries, nil)
 	r.reclaim(t, home, home)
-	if !r.waits(guest) && r.seat(guest) != token {
+	r.now += after
+	if leftAfter != 0 {
+		guest.LeftAt = guest.JoinedAt + leftAfter
+	}
+	return !r.waits(guest) && r.seat(guest) != token
+}
+
+func TestASessionThatWasRegisteredLongBeforeItJoinsKeepsItsPlaceOnAnUnheardShard(t *testing.T) {
+	t.Parallel()
+	for _, repeat := range []struct{ after, leftAfter int64 }{{0, 0}, {3_500_000, 0}, {3_660_000, 60_000}, {4_000_000, 0}} {
+		if repeatedAhead(t, repeat.after, repeat.leftAfter) {
+			t.Errorf("%+v: the guest has a second place", repeat)
+		}
+	}
+}
+
+// The repeat is then just what a newcomer's backend sends, and a true vouch must let those in.
+func TestASessionThatWasRegisteredAheadKeepsItsPlaceThoughItIsRepeatedAsItJoins(t *testing.T) {
+	if knownbug.Expect(t, "has a second place") {
+		return
+	}
+	if repeatedAhead(t, 3_600_000, 0) {
 		t.Error("the guest has a second place")
 	}
 }
@@ -320,5 +340,61 @@ func TestAHomeThatWasMadeAnewWhileAShardWasUnheardTakesItsLanesBack(t *testing.T
 			t.Errorf("if %s, %+v are given up", name, disowned)
 		}
 		r.close()
+	}
+}
+
+// Release 5.0.0 went on for an hour after the vouch, and gave the lost home's id to another room. A guest's reports got 200 meanwhile.
+func TestAVouchLongBeforeTheUpgradeIsMendedWithIt(t *testing.T) {
+	t.Parallel()
+	for _, homeIs := range []string{"kept", "lost", "made anew"} {
+		r := newRigAt(placement.VersionOfRelease5, 2, 1, start, 20_000, 1<<32)
+		home, host, guest := r.shardOf("room", 0), report.Session{ID: "host", Participant: "u", JoinedAt: r.now}, report.Session{ID: "guest", Participant: "u"}
+		entries := len(home.log)
+		r.seat(host)
+		if homeIs == "kept" {
+			entries = len(home.log)
+		}
+		token := r.seat(guest)
+		r.rollBack(home, entries, nil)
+		home.NextEntry(uint64(entries+1), uint64(r.now/1000-time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC).Unix()))
+		r.runTo(r.now + 5000)
+		home.do(command.KindAssign, &command.Assign{Room: "other", Sessions: []report.Session{host}, Now: r.now})
+		if homeIs == "made anew" {
+			r.seat(host)
+		}
+		r.send(token, spoken(r.now-1000, 0, false, 0))
+		r.now += 3_600_000
+		r.runTo(r.now + 1000)
+		r.raiseTo(placement.VersionOfRelease6)
+		if home.Era().Reclaiming {
+			r.reclaim(t, home, r.shards...)
+		}
+		recorded := strings.Join(r.lines("room"), "")
+		if !strings.Contains(recorded, `"seq":0`) || homeIs != "lost" && !strings.Contains(recorded, `"host"`) || r.seat(guest) != token {
+			t.Errorf("a room whose home was %s has %s", homeIs, recorded)
+		}
+		r.close()
+	}
+}
+
+// The lost entries had erased the room, and made another of its id. A newcomer joins the erased one while the later one's lane is unheard.
+func TestANewcomerKeepsNoErasedRoomThatALaterOnesLaneProves(t *testing.T) {
+	t.Parallel()
+	r := newRig(2, 3, start, 20_000, 1<<32)
+	defer r.close()
+	home := r.shardOf("room", 0)
+	r.meet("room", "erased-", 5, "anna")
+	entries := len(home.log)
+	r.erase("room")
+	r.runTo(r.now + 2000)
+	r.meet("room", "later-", 5, "ben", "cleo", "dan", "eve")
+	r.rollBack(home, entries, nil)
+	r.reclaim(t, home, home)
+	r.runTo(r.now + 10_000)
+	r.meet("room", "new-", 5, "finn")
+	r.reclaim(t, home, r.shards...)
+	recorded := strings.Join(r.lines("room"), "")
+	if strings.Contains(recorded, "erased-") || strings.Count(recorded, "later-eve") != 6 || strings.Count(recorded, "new-finn") != 6 {
+		t.Errorf("the room has %s", recorded)
 	}
 }

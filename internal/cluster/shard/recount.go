@@ -105,7 +105,7 @@ func (s *Shard) earlierLanes(after uint64, pass votes.Pass, most int) (lanes []e
 		if !earlier(id, h) {
 			return false // lanes are numbered as they are made
 		}
-		lanes = append(lanes, earlierLane{id: id, name: h.Name, history: historyIDs{h.Before, h.historyID(id)}, inMemory: s.lanes[id] != nil})
+		lanes = append(lanes, earlierLane{id: id, name: h.Name, history: h.readUnder(id), inMemory: s.lanes[id] != nil})
 		if len(lanes) == most {
 			last = id
 		}

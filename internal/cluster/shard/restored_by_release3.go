@@ -86,21 +86,29 @@ func (h *head) began() int64 {
 func (h *head) historyID(id uint64) uint64 { return cmp.Or(h.History, id) }
 
 // historyIDs is the ids that a lane is read under. before is 0 if there is one.
-type historyIDs struct{ before, current uint64 }
+type historyIDs struct {
+	before, current uint64
+	sifted          *siftedBlocks
+}
 
-func (h *held) readUnder() historyIDs { return historyIDs{h.head.Before, h.head.historyID(h.id)} }
+func (h *head) readUnder(id uint64) historyIDs {
+	return historyIDs{h.Before, h.historyID(id), h.SiftedBlocks}
+}
+
+func (h *held) readUnder() historyIDs { return h.head.readUnder(h.id) }
 
 // blocks lists those of both ids, oldest first.
 func (ids historyIDs) blocks(list func(uint64, clock.Span) ([]history.Block, error), ends clock.Span) ([]history.Block, error) {
-	if ids.before == 0 {
-		return list(ids.current, ends)
+	blocks, err := list(ids.current, ends)
+	if ids.before != 0 && err == nil {
+		var older []history.Block
+		older, err = list(ids.before, ends)
+		blocks = append(older, blocks...)
 	}
-	older, err := list(ids.before, ends)
-	if err != nil {
-		return nil, err
+	if ids.sifted != nil {
+		blocks = slices.DeleteFunc(blocks, ids.sifted.has)
 	}
-	newer, err := list(ids.current, ends)
-	return append(older, newer...), err
+	return blocks, err
 }
 
 // otherHistories returns the ids in history, beside its own, under which anything of the lane may be left.

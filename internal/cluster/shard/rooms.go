@@ -46,7 +46,7 @@ func (s *Shard) assign(c *command.Assign) (command.Result, error) {
 		if why := s.beforeKept(nil, c.Sessions); why != nil {
 			return command.Result{Refusal: why}, nil
 		}
-		if s.awaitsUnheard(nil, c.Sessions) {
+		if s.awaitsUnheard(nil, c.Sessions, now) {
 			return s.refuseForNow(errUnheard)
 		}
 		home, err = s.create(name, 0, now, nil)
@@ -72,7 +72,7 @@ func (s *Shard) assign(c *command.Assign) (command.Result, error) {
 	if why := cmp.Or(s.conflict(home, c.Sessions), s.cannotTake(a, c.Sessions), s.beforeKept(a, c.Sessions)); why != nil {
 		return command.Result{Refusal: why}, nil
 	}
-	if s.awaitsUnheard(a, c.Sessions) {
+	if s.awaitsUnheard(a, c.Sessions, now) {
 		return s.refuseForNow(errUnheard)
 	}
 	s.noteResumed(now)

@@ -13,12 +13,13 @@ import (
 // no lane number, and no other home for the room.
 
 // joinedAhead, in ms, is how far a backend's joined_at is taken to lie ahead of the registration at most.
-const joinedAhead = 5000
+// joinedBehind is how long a newcomer's registration is taken to be on its way at most.
+const joinedAhead, joinedBehind = 5000, 300_000
 
 var errUnheard = apierr.New(apierr.Unavailable, "after a vouch, this needs an answer from a shard that is down; try again")
 
 // awaitsUnheard reports whether a registration must wait for all shards to be heard. Its assignment is nil if the room has no home.
-func (s *Shard) awaitsUnheard(a *assignment, sessions []report.Session) bool {
+func (s *Shard) awaitsUnheard(a *assignment, sessions []report.Session, now int64) bool {
 	era := s.Era()
 	if !era.Reclaiming {
 		return false
@@ -30,7 +31,9 @@ func (s *Shard) awaitsUnheard(a *assignment, sessions []report.Session) bool {
 				continue
 			}
 		}
-		if mayBeRepeat := era.NewFrom == 0 || session.JoinedAt < era.NewFrom; mayBeRepeat {
+		// One that is not joining just now may have been registered ahead, in the lost entries.
+		joinsNow := now-joinedBehind <= session.JoinedAt && session.JoinedAt <= now+joinedAhead && !closing(session)
+		if isNew := joinsNow && era.NewFrom != 0 && session.JoinedAt >= era.NewFrom; !isNew {
 			return true
 		}
 		newcomers++

@@ -114,23 +114,24 @@ func TestNothingErasedIsServedBeforeTheNodeThatAFalseVouchLeftOutReturns(t *test
 	}
 }
 
-// The two meetings share a lane, and the later one must not be lost. See journal/one-shard-goes-back.md.
+// The two meetings share a room or a lane, and the later one must not be lost.
 func TestAMeetingThatAFalseVouchRevivedGoesThoughALaterOneHasJoinedIt(t *testing.T) {
-	t.Parallel()
-	if knownbug.Expect(t, "the erased session is served") {
-		return
-	}
-	c := start(t, 1, node.Config{})
-	anna := annaIn("a")
-	c.send("7731", anna)
-	at := c.listLostErasure("7731", func(at int64) []command.ErasedSession {
-		return []command.ErasedSession{tombstone.Describe("7731", &anna, at)}
-	}, nil)
-	c.send("7731", report.Session{ID: "next", Participant: "u-next", JoinedAt: at + 1})
-	check(t, c.nodes[0].Eraser.Redo(c.ctx, new(erasure.Statements), true))
-	if text := c.text("7731"); strings.Contains(text, anna.Participant) {
-		t.Errorf("the erased session is served: %s", text)
-	}
+	withEachLayout(t, func(t *testing.T, c *cluster) {
+		anna, next := annaIn("a"), report.Session{ID: "next", Participant: "u-next", Name: "Grace Next"}
+		c.send("7731", firstToJoin, anna)
+		at := c.listLostErasure("7731", func(at int64) []command.ErasedSession {
+			return []command.ErasedSession{tombstone.Describe("7731", &firstToJoin, at), tombstone.Describe("7731", &anna, at)}
+		}, nil)
+		next.JoinedAt = at + 1
+		c.send("7731", next)
+		for range 2 {
+			check(t, c.nodes[0].Eraser.Redo(c.ctx, new(erasure.Statements), true))
+			c.send("7731", anna, next)
+			if lines := must(c.export("7731")); len(lines) != 1 || !strings.Contains(lines[0], next.Name) {
+				t.Fatalf("the room has %s", lines)
+			}
+		}
+	})
 }
 
 func TestANodeThatAFalseVouchLeftOutRepeatsItsErasuresThoughItsLogIsAPipe(t *testing.T) {

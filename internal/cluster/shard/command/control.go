@@ -118,6 +118,8 @@ type Result struct {
 	ErasedAt int64 `cbor:",omitempty"`
 	// Erased names the sessions that a further lane has erased or unnamed, or kept out for an erasure. The room's home must be told of them.
 	Erased []ErasedSession `cbor:",omitempty"`
+	// Unplaced has the hashes of their ids, if the Erase Sifts.
+	Unplaced []uint64 `cbor:",omitempty"`
 	// Shards is, for an ErasePerson, how many shards this one knows to be running.
 	Shards int `cbor:",omitempty"`
 	// Listed is, for a ListErasures, the last number in the list.

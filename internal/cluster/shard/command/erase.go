@@ -46,6 +46,10 @@ type Erase struct {
 	// Repeats is the time of an erasure that a restore has undone. What came after it stays.
 	Repeats int64  `cbor:",omitempty"`
 	Basis   *Basis `cbor:",omitempty"`
+	// Sifts has the repeat of a room's erasure take only the sessions that it covers, as a later meeting has joined them. Its Begin
+	// hides nothing. With Unplaced, from a further lane's result, the home only forgets where those are. Both need cluster version 8.
+	Sifts    bool     `cbor:",omitempty"`
+	Unplaced []uint64 `cbor:",omitempty"`
 	// HomeShard, for a further lane, is that of the room's first. The anonymous marks of the room's votes are joined by it.
 	HomeShard uint32 `cbor:",omitempty"`
 }

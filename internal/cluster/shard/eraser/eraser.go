@@ -182,6 +182,16 @@ func (e Eraser) eraseLane(c *command.Erase, l *Lane, at int64) (result command.R
 	return result, errors.Join(err, l.Remove(c))
 }
 
+// EndSifting follows the removal of an erased meeting's sessions from a home lane that a later meeting has joined.
+func (e Eraser) EndSifting(c *command.Erase, home *Lane, sessions []command.ErasedSession) error {
+	e.PurgeSoon()
+	earlier := e.Notes
+	earlier.Time.Expired = c.Repeats + 1
+	_, err := earlier.Expire(home.ID)
+	// A later verdict or link may quote the erased meeting too.
+	return errors.Join(err, e.removeQuotes(home), e.Tombstones.BuryRoom(c.Lane.Room, c.Repeats), e.Bury(sessions, c.Repeats))
+}
+
 // erasureTime returns the time for an erasure's tombstone, given that of the latest registration that has passed the home.
 func (e Eraser) erasureTime(c *command.Erase, registered int64) (int64, error) {
 	now := max(c.Now, e.Tombstones.Now)
