@@ -17,6 +17,7 @@ import (
 	"example.com/freezeframe/internal/diagnosis/timeline"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/panics"
 )
@@ -46,6 +47,8 @@ type AffectedRoom struct {
 	// Compared counts the people who watched then, or were hit.
 	Compared int
 	status   verdict.Status
+	// cohortSent says that the room is revised, and that one of its senders was in the blamed cohort.
+	cohortSent bool
 }
 
 // listing is the making of one incident's list. It takes steps of a bounded cost, as many as the incident needs.
@@ -111,14 +114,17 @@ func (d *Service) AffectedInSteps(ctx context.Context, i *incident.Incident, ste
 	if err := reading.Wait(); err != nil {
 		return nil, err
 	}
-	// A room that only had some other trouble at the time has no say in the list's status. One that was on the relay may have had victims before it was revised.
+	// A room that only had some other trouble at the time has no say in the list's status. One that the fault could reach may have had victims before it was revised.
 	all.Rooms = slices.DeleteFunc(all.Rooms, func(r AffectedRoom) bool {
 		_, isOwn := slices.BinarySearch(search.own, r.Room)
-		mayHaveChanged := search.onRelay[r.Room] && r.status == verdict.Revised
+		mayHaveChanged := search.onRelay[r.Room] && r.status == verdict.Revised || r.cohortSent
 		return !isOwn && !mayHaveChanged && len(r.People) == 0
 	})
 	if all.Status == verdict.Provisional {
 		return all, nil
+	}
+	if search.erased {
+		all.Status = verdict.Revised
 	}
 	for _, room := range all.Rooms {
 		all.Status = jointStatus(all.Status, room.status)
@@ -178,7 +184,23 @@ func (l *listing) in(ctx context.Context, room string) (none AffectedRoom, _ err
 		toll.People = slices.DeleteFunc(toll.People, func(person uint64) bool { return person == xxhash.Sum64String(l.of.Culprit) })
 	}
 	status, err := settled()
-	return AffectedRoom{Room: room, People: toll.Losers(), Compared: timeline.Distinct(toll.People), status: status}, err
+	listed := AffectedRoom{Room: room, People: toll.Losers(), Compared: timeline.Distinct(toll.People), status: status}
+	if err == nil && status == verdict.Revised && l.blamed.Tag != "" {
+		listed.cohortSent, err = l.hasSenderInCohort(q)
+	}
+	return listed, err
+}
+
+// hasSenderInCohort looks at a toll's senders, as the votes name no cohort for those who only send.
+func (l *listing) hasSenderInCohort(q *timeline.TollQuestion) (bool, error) {
+	inCohort := func(sender scan.Packed) bool { return sender.Session.Tags.Get(l.blamed.Tag) == l.blamed.Value }
+	for _, part := range q.Senders {
+		var senders scan.Accounts
+		if err := senders.UnmarshalBinary(part); err != nil || slices.ContainsFunc(senders, inCohort) {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // victims asks for all the pages of a toll. The first says how many there are.

@@ -31,6 +31,8 @@ type roomSearch struct {
 	rooms, late map[string]bool
 	// onRelay has, of a relay's incident, the rooms that had anybody on that relay.
 	onRelay map[string]bool
+	// erased says that some room which the votes have counted is gone.
+	erased bool
 }
 
 // findRooms is a listing's first step.
@@ -58,7 +60,10 @@ func (l *listing) findRooms(ctx context.Context) (_ *roomSearch, err error) {
 		s.onRelay = maps.Clone(s.rooms)
 	}
 	if err == nil && !blamed.Inbound {
+		// Trouble at the same time is no sign that an erased room was reached.
+		erased := s.erased
 		err = s.addAudiences(ctx, blamed.Span)
+		s.erased = erased
 	}
 	return s, err
 }
@@ -105,6 +110,7 @@ func (s *roomSearch) addNamed(ctx context.Context, relay string, part clock.Span
 		s.rooms[room] = true
 	}
 	for _, tally := range evidence.Tallies {
+		s.erased = s.erased || tally.Erased
 		if tally.Late {
 			s.late[evidence.Names[tally.Room]] = true
 		}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"example.com/freezeframe/internal/diagnosis/incident"
+	"example.com/freezeframe/internal/diagnosis/relayvote"
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
@@ -121,6 +122,57 @@ func TestAListIsRevisedWithARoomThatHasOnlyASenderOnTheRelay(t *testing.T) {
 		d := query.New(tamperedVotes{source, rooms, func(*query.Votes) {}}, rooms.End)
 		if got := orPanic(d.Affected(t.Context(), &fault)); got.Status != want {
 			t.Errorf("with %d late reports, the list is %+v", late, got)
+		}
+	}
+}
+
+// The votes name no cohort for one who only sends, and nothing at all of a room that is erased.
+func TestAListIsRevisedByEachRoomThatItsFaultCouldReachThroughASender(t *testing.T) {
+	mic := report.Sent{Track: "mic", Kind: report.Audio, Packets: report.N(50), Lost: report.N(0)}
+	var tags report.Tags
+	orPanic(0, tags.UnmarshalJSON([]byte(`{"isp":"north"}`)))
+	rooms := offline.New(offline.Options{})
+	orPanic(0, rooms.AddSession("1", &report.Session{ID: "s-0-0", Participant: person(0), Role: report.Viewer, JoinedAt: at(0), Tags: tags}))
+	addStay(rooms, "1", 0, 0, 90, func(r *report.Report, _ int64) { r.Sent = []report.Sent{mic} })
+	addStay(rooms, "1", 1, 0, 90, func(r *report.Report, _ int64) {
+		r.Relay, r.Received = "other", []report.Received{receivedOf(0, mic, false)}
+	})
+	ofCohort := func(isp string) incident.Incident {
+		return incident.Incident{Blame: verdict.Blame{Side: verdict.Cohort}, Tag: "isp", Value: isp}
+	}
+	ofRelay := func(relay string) incident.Incident {
+		return incident.Incident{Blame: verdict.Blame{Side: verdict.Relay, Culprit: relay}}
+	}
+	for _, c := range []struct {
+		fault  incident.Incident
+		late   int
+		erased bool
+		want   verdict.Status
+	}{
+		{ofCohort("north"), 0, false, verdict.Final},
+		{ofCohort("north"), 1, false, verdict.Revised},
+		{ofCohort("south"), 1, false, verdict.Final},
+		{ofCohort("north"), 0, true, verdict.Revised},
+		{ofRelay("r"), 0, true, verdict.Revised},
+		{ofRelay("unused"), 0, true, verdict.Final},
+	} {
+		source := tampered{rooms, func(_ *scan.Question, a *scan.Answer) error {
+			a.Late = c.late
+			return nil
+		}}
+		erase := func(votes *query.Votes) {
+			for i := 0; c.erased && i < len(votes.Evidence); i++ {
+				e := &votes.Evidence[i]
+				e.Tallies = nil
+				for room := range e.Names {
+					e.Tallies = append(e.Tallies, relayvote.Tally{Room: room, Erased: true})
+				}
+				e.Names = nil
+			}
+		}
+		c.fault.Start, c.fault.End, c.fault.Status = at(35), at(45), verdict.Final
+		if got := orPanic(query.New(tamperedVotes{source, rooms, erase}, rooms.End).Affected(t.Context(), &c.fault)); got.Status != c.want {
+			t.Errorf("%+v: the list is %+v", c, got)
 		}
 	}
 }

@@ -121,7 +121,16 @@ func (v *visit) askToll(q *timeline.TollQuestion) (*timeline.Toll, error) {
 	if err != nil {
 		return nil, err
 	}
-	return cmp.Or(answer.Toll, new(timeline.Toll)), nil
+	toll := cmp.Or(answer.Toll, new(timeline.Toll))
+	if answer.Lanes <= 1 || q.Watched != nil {
+		return toll, nil
+	}
+	again := *q
+	again.Watched, err = v.watchedElsewhere(toll.Streamless)
+	if err != nil || len(again.Watched) == 0 {
+		return toll, err
+	}
+	return v.askToll(&again)
 }
 
 // marshalSenders encodes the accounts of as many of some senders as fit, from the first on.

@@ -170,3 +170,26 @@ func TestATabThatNeverConnectsCostsNothingBesideOneThatReportsOnceAMinute(t *tes
 		t.Errorf("the summary has %d ms lost", summary.LostMs)
 	}
 }
+
+func TestASecondTabCostsTheSameInAnyLane(t *testing.T) {
+	t.Parallel()
+	mic := report.Sent{Track: "mic", Kind: report.Audio, Packets: report.N(50), Lost: report.N(0)}
+	watches := func(r *report.Report, _ int64) { r.Received = []report.Received{receivedOf(0, mic, false)} }
+	for _, viewers := range []int{3, 400} {
+		var lost []int64
+		for _, laneSize := range []int{1000, viewers, 2} {
+			rooms := offline.New(offline.Options{LaneSize: laneSize})
+			addStay(rooms, "1", 0, 0, 60, func(r *report.Report, _ int64) { r.Sent = []report.Sent{mic} })
+			for who := 1; who <= viewers; who++ {
+				addStay(rooms, "1", who, 0, int64(60-40*(who%2)), watches)
+			}
+			// The first has stopped watching before most of this, and the second has not.
+			addStay(rooms, "1", 1, 10, 60, neverConnects)
+			addStay(rooms, "1", 2, 20, 60, neverConnects)
+			lost = append(lost, orPanic(rooms.Service().Summary(t.Context(), "1", clock.Span{From: at(0), To: at(60)})).LostMs)
+		}
+		if !slices.Equal(lost, []int64{50_000, 50_000, 50_000}) {
+			t.Errorf("among %d, the summaries have %v ms lost", viewers, lost)
+		}
+	}
+}

@@ -12,6 +12,6 @@
 
 **Two more.** An independent test of that fix found two older ways. A summary with no `from` lost its first minutes as they neared expiry, and now has `cut_from` and is `revised` (`TestAWholeEventsSummarySaysThatItsFirstMinutesAreExpiring`). And a relay's list lost the rows of a room that had only a sender on the relay, when late reports cleared it (`TestAListIsRevisedWithARoomThatHasOnlyASenderOnTheRelay`).
 
-**What is left.** If such a room is erased, or the incident is a cohort's, the rows go and the list stays `final`. The votes name no cohort for those who only send, so every late room in the fleet would revise a cohort's list.
+**Erased rooms, and cohorts.** If such a room was erased, or the incident was a cohort's, the rows still went and the list stayed `final`. Now the marks of an erased room among the votes that a list searches revise it. A revised room also revises a cohort's list if one of its senders has the tag (`TestAListIsRevisedByEachRoomThatItsFaultCouldReachThroughASender`). The votes name no cohort for those who only send, so the erasure of any room that had such a sender at the time revises a cohort's list, though its rows may be the same.
 
 **Cost.** They turn final 29 s later.

@@ -14,4 +14,4 @@
 
 My first version read a sample of any lobby, which took the timeline of a lobby of 20,000 from 7 ms of CPU to 160. Those who get their first stream with everybody else are now passed over, and it takes 7 ms again. A view that ends before the event has begun still pays for the sample.
 
-**A second tab.** An independent test of this fix found that a tab which never connects made a victim of somebody who watched well in another. The reader now asks what a verdict asks: whether another of their sessions listed streams for most of that time (`TestASecondTabThatNeverConnectsCostsItsPersonNothing`). A second test found that it missed the long report of a tab in the background, which it now reads. A toll sees only their 16 newest sessions in the same lane, so in a room of several lanes such a person can still be counted.
+**A second tab.** An independent test of this fix found that a tab which never connects made a victim of somebody who watched well in another. The reader now asks what a verdict asks: whether another of their sessions listed streams for most of that time (`TestASecondTabThatNeverConnectsCostsItsPersonNothing`). A second test found that it missed the long report of a tab in the background, which it now reads. A lane sees only its own sessions, so a toll of several lanes names those who had no connection. If any had two sessions then, their reports are read, and the toll is taken again with the times in which they watched (`TestASecondTabCostsTheSameInAnyLane`). That costs one round for each thousand who could not connect, and nothing if all could. A second toll is taken only if it would differ.

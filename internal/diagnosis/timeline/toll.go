@@ -35,6 +35,8 @@ type TollQuestion struct {
 	// Unlisted asks for only what sessions lost while they listed no track, and the totals may then lack those who lost nothing.
 	// A lane of release 5.0.0 knows it by its old name.
 	Unlisted bool `cbor:"Reconnections,omitempty"`
+	// Watched has, for some of an earlier answer's Streamless, when their sessions in all lanes listed streams.
+	Watched map[string][]clock.Span `cbor:",omitempty"`
 }
 
 // Page is the slots from First up to Next.
@@ -77,6 +79,8 @@ type Toll struct {
 	Victims []Victim
 	// Unconnected answers a question on the Unlisted. It is in order of time.
 	Unconnected []Attempts `cbor:",omitempty"`
+	// Streamless has the sessions that were read to have lost time with no connection, and those times. Their people may have watched in other lanes.
+	Streamless []Victim `cbor:",omitempty"`
 	// Slots answers a question with a Page. It is how many the fullest lane has. People then has those of the page who watched or were hit.
 	Slots int `cbor:",omitempty"`
 }
@@ -103,6 +107,7 @@ func (t *Toll) Merge(o *Toll) {
 		add(t.Hit, o.Hit)
 	}
 	t.People, t.Affected, t.Victims = append(t.People, o.People...), append(t.Affected, o.Affected...), append(t.Victims, o.Victims...)
+	t.Streamless = append(t.Streamless, o.Streamless...)
 	for _, attempts := range o.Unconnected {
 		t.addAttempts(attempts)
 	}

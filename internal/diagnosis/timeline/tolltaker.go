@@ -227,6 +227,7 @@ func (t *tollTaker) makeReadings(senders Senders, late func() error) error {
 			if err != nil {
 				return err
 			}
+			losses = t.withoutWatched(t.attendees[one.slot].Participant, losses)
 			for i := range losses {
 				losses[i] = t.contest.Dated(&t.attendees[one.slot].Viewer, losses[i])
 			}
@@ -235,6 +236,34 @@ func (t *tollTaker) makeReadings(senders Senders, late func() error) error {
 		}
 	}
 	return nil
+}
+
+// withoutWatched leaves out the times with no connection in which a person watched in another lane, and notes the others in the toll.
+func (t *tollTaker) withoutWatched(participant string, losses []episode.Loss) []episode.Loss {
+	var streamless []clock.Span
+	losses = slices.DeleteFunc(losses, func(l episode.Loss) bool {
+		if !l.OfNoStream() {
+			return false
+		}
+		watched := MostlyWithin(l.Span, t.Watched[participant])
+		if !watched {
+			streamless = append(streamless, l.Span)
+		}
+		return watched
+	})
+	if len(streamless) > 0 {
+		t.toll.Streamless = append(t.toll.Streamless, Victim{Participant: participant, Lost: streamless})
+	}
+	return losses
+}
+
+// MostlyWithin reports whether some times add up to over half of a span.
+func MostlyWithin(span clock.Span, times []clock.Span) bool {
+	var ms int64
+	for _, time := range times {
+		ms += time.Intersect(span).Length()
+	}
+	return 2*ms > span.Length()
 }
 
 // counted returns the parts of some losses that lie in a span, and that the question asks for.
