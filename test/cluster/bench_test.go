@@ -29,7 +29,7 @@ func TestBenchPlaysAStormOnARoomWithAPast(t *testing.T) {
 	check(t, err)
 	aged, asked := r.Reports.Acked > 200*80, r.Storm.Tickets() > 30 && r.Outcomes[tally.Right] > 0
 	checked := r.Checks.Digests > r.Storm.Tickets() && r.Checks.Covered == r.Keynote.Acked
-	if !aged || !asked || !checked || len(written) != 3 {
+	if !aged || !asked || !checked || len(written) != 2*3 { // each node's first 10 s, and the rest
 		t.Errorf("aged %t, asked %t, checked %t, and %d profiles:\n%s", aged, asked, checked, len(written), out)
 	}
 }

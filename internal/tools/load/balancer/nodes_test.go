@@ -62,3 +62,28 @@ func TestLostNodesLeaveTheTurnAndComeBack(t *testing.T) {
 	lost.Store(false)
 	await(urls)
 }
+
+func TestASingleCallTriesOneNodeAndEachInTurn(t *testing.T) {
+	var calls [3]atomic.Int64
+	var urls []string
+	for i := range calls {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			calls[i].Add(1)
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}))
+		defer server.Close()
+		urls = append(urls, server.URL)
+	}
+	nodes := NewNodes(apiclient.Config{URLs: urls})
+	defer nodes.Close()
+	for range 2 * len(urls) {
+		if _, err := nodes.Single().Time(t.Context()); err == nil {
+			t.Error("a refusal was hidden")
+		}
+	}
+	for i := range calls {
+		if got := calls[i].Load(); got != 2 {
+			t.Errorf("node %d got %d calls", i, got)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -15,6 +16,31 @@ func TestRightAtOnceCountsOnlyQuickRightAnswersOfOnlineTickets(t *testing.T) {
 	s.LeftOut.Add(Right, 11)
 	if f := s.Figures(); f.RightAtOncePercent != 50 || f.WrongPercent != 10 || f.LeftOutPercent != 50 {
 		t.Errorf("%+v", f)
+	}
+}
+
+func TestTheWorstSliceIsFoundInMergedParts(t *testing.T) {
+	part := func(index int, wait time.Duration) string {
+		r := New(load)
+		r.Parts = []int{index}
+		first, second := load.Measured().UnixMilli(), load.Measured().Add(load.Slice).UnixMilli()
+		r.Slices[0].Nodes.CPUSeconds, r.Slices[1].Nodes.CPUSeconds = 2*load.Slice.Seconds(), load.Slice.Seconds()
+		for range 10 {
+			r.StormCall(first, time.Millisecond, true, true)
+			r.StormCall(first, 5*time.Second, false, true) // a slow poll is no first answer
+			r.StormCall(second, time.Millisecond, true, true)
+		}
+		r.StormCall(second, wait, true, wait != Never)
+		return write(t, r)
+	}
+	r, err := ReadFiles([]string{part(0, time.Millisecond), part(1, Never)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	want := fmt.Sprintf("from %.0f s: first answers p50 1.0 ms, p99 a miss; refused 1 of 22 calls; nodes 2.00 cores, and 4.00 at most in any; p99 over 250 ms in 1 of %d",
+		load.Slice.Seconds(), load.Slices())
+	if got := r.worstSlice(); got != want || r.Storm.Unanswered != 1 {
+		t.Errorf("%s, with %d unanswered in all", got, r.Storm.Unanswered)
 	}
 }
 

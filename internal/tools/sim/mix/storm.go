@@ -17,7 +17,7 @@ const (
 	fewestStormRelays, mostStormRelays, viewersPerRelay = 8, 20, 25
 	// A storm's time has stormSlots equal parts. Each incident begins early in one, and the rest is for their tickets.
 	stormSlots = 6
-	// A host's link flaps for 15 to 30 s, and is well for at least 10 s between its two incidents.
+	// A host's link flaps until 15 to 30 s have passed, which the last flap may outlast. It is well for at least 10 s between its two incidents.
 	shortestFlapping, longestFlapping, shortestRespite = 15_000, 30_000, 10_000
 	// heldPermille is how often a bad link also keeps its owner's reports back, for 10 to 90 s after it has recovered.
 	heldPermille, shortestHold, longestHold = 500, 10_000, 90_000

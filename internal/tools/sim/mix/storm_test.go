@@ -13,7 +13,9 @@ var stormTime = world.Span{From: start + 60_000, To: start + 300_000}
 
 func stormRoom(t *testing.T, seed uint64, size int) *Room {
 	t.Helper()
-	m, err := New(Config{Seed: seed, Start: start, KeynoteStart: start - 600_000, Length: 302 * time.Second, Seats: size, Keynote: size, Storm: stormTime})
+	m, err := New(Config{
+		Seed: seed, Start: start, KeynoteStart: start - 600_000, Length: 302 * time.Second, Seats: size, Keynote: size, Storm: stormTime, HostFlaps: true,
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -60,6 +62,28 @@ func TestAFifthOfThoseWhoAreHitReloadAndHalfOfThemSilently(t *testing.T) {
 	within(t, "with no last report", share(reloaded, func(v visit) bool { return v.at(fault.From).Crashes }), 0.42, 0.58)
 }
 
+func TestTheHostFlapsAndFailsAgainWithinAMinute(t *testing.T) {
+	t.Parallel()
+	flapsFirst := 0
+	const seeds = 100
+	for seed := range uint64(seeds) {
+		r := stormRoom(t, seed, SmallestStorm)
+		hosts := slices.DeleteFunc(slices.Clone(r.storm.incidents), func(i incident) bool { return !i.faults[0].HitsUplink(r.Stage[0]) })
+		if len(hosts) != 2 {
+			t.Fatalf("seed %d: the host has %d incidents", seed, len(hosts))
+		}
+		first, second := hosts[0].faults, hosts[1].faults
+		within(t, "seconds between their starts", float64(second[0].From-first[0].From)/1000, 30, 60)
+		within(t, "seconds of health between them", float64(second[0].From-first[len(first)-1].To)/1000, 10, 45)
+		flaps := second
+		if len(first) > 1 {
+			flaps, flapsFirst = first, flapsFirst+1
+		}
+		within(t, "seconds of flapping", float64(flaps[len(flaps)-1].To-flaps[0].From)/1000, 15, 40)
+	}
+	within(t, "storms in which the flaps come first", float64(flapsFirst)/seeds, 0.3, 0.7)
+}
+
 func TestAStormsSeatHoldsOneSessionAtATime(t *testing.T) {
 	t.Parallel()
 	r, ids := stormRoom(t, 2, 500), map[string]bool{}
@@ -90,7 +114,7 @@ func TestAStormsTicketsFollowTheirOwnFreezesAtTheRateAsked(t *testing.T) {
 			t.Errorf("%s asks about %s for %s, and the truth is %+v", c.Participant, c.Question, c.Cause, answer)
 		}
 	}
-	if busiest != perMinute || len(causes) != 5 || len(questions) != len(Questions) {
+	if busiest != perMinute || len(causes) != 6 || len(questions) != len(Questions) {
 		t.Errorf("%d tickets in the busiest minute, for %v, on %v", busiest, causes, questions)
 	}
 	within(t, "held back by their own link", share(all, func(c Complaint) bool { return c.OwnReportsAt() > c.Due }), 0.03, 0.2)
