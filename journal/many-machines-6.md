@@ -6,3 +6,8 @@ Machines are borrowed only for a question that one machine of 32 cores cannot an
 
 One machine cannot say, as the load needs more cores than the servers leave it. The smallest cluster that answers it has the three servers of 8 cores, and five machines for the load and the edges: one more than [before](many-machines-5.md), as a flapping host costs the simulator more.
 Three builds play one seed on the same machines: `ab956fd8`, where the work on speed starts, release 5.0.0, and `1a2110f4`, which once did better than that release.
+One run of each says little on shared hosts, so the last two then also play the seed and the milder storm on which they had differed.
+
+## Do spread seals and cheaper totals bring the p99 down?
+
+Both show only beside 1.5 million reports a second. The seed and the machines are the same.
