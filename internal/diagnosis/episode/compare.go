@@ -14,8 +14,8 @@ func (q *Search) Compare(groups, earlier []*Group, likely []Subject) error {
 	var query window.Query
 	var asked []*Group
 	for _, g := range groups {
-		if i := slices.IndexFunc(earlier, func(e *Group) bool { return reflect.DeepEqual(&e.Probe, &g.Probe) }); i >= 0 {
-			g.Answer = earlier[i].Answer
+		if i := slices.IndexFunc(earlier, g.isAnsweredBy); i >= 0 {
+			g.Probe, g.Answer = earlier[i].Probe, earlier[i].Answer
 		} else {
 			query.Probes, asked = append(query.Probes, g.Probe), append(asked, g)
 		}
@@ -39,6 +39,13 @@ func (q *Search) Compare(groups, earlier []*Group, likely []Subject) error {
 	return nil
 }
 
+// isAnsweredBy reports whether an earlier group asked the same, and listed no fewer witnesses.
+func (h *Group) isAnsweredBy(earlier *Group) bool {
+	asked := h.Probe
+	asked.Witnesses = max(asked.Witnesses, earlier.Probe.Witnesses)
+	return reflect.DeepEqual(&asked, &earlier.Probe)
+}
+
 // Rivals splits the groups into those that are judged, and the rest.
 // An audience's may turn out to be no episode at all, so the viewer's own are chosen apart.
 // With worstOnly, the viewer's own are judged only if they could be the worst, or part of it.
@@ -57,8 +64,10 @@ func Rivals(groups []*Group, span clock.Span, worstOnly bool) (heard, unheard []
 			unheard = append(unheard, g)
 		}
 	}
-	for _, g := range own {
-		if !worstOnly || g.contends(own[0], groups, span) {
+	// What may turn out to be a switch ranks below every sure loss, so the others are held against the costliest that cannot.
+	sure := slices.IndexFunc(own, func(g *Group) bool { return !g.Episodes[0].mayBeSwitch() })
+	for i, g := range own {
+		if !worstOnly || sure < 0 || i <= sure || g.contends(own[sure], groups, span) {
 			heard = append(heard, g)
 		} else {
 			unheard = append(unheard, g)
@@ -74,6 +83,20 @@ func Foremost(groups []*Group, n int) []*Group {
 	})
 }
 
+// mayBeSwitch reports whether switching a track off, or leaving, could have left the episode's marks.
+func (s *Episode) mayBeSwitch() bool {
+	speechCameBack := s.Speech && !s.Cut && s.Span.Length() >= LullMs/2
+	return !s.Lossy && !speechCameBack
+}
+
+// joinsWithinMs is how far apart it can be from some other groups, and yet turn out to be one fault with them.
+func (h *Group) joinsWithinMs(others []*Group) int64 {
+	if h.vague() || slices.ContainsFunc(others, (*Group).vague) {
+		return joinMs
+	}
+	return LullMs
+}
+
 func (h *Group) overlaps(other *Group) bool {
 	return other.Episodes[0].Span.Overlaps(h.Episodes[0].Span)
 }
@@ -84,7 +107,7 @@ func (h *Group) contends(costliest *Group, all []*Group, span clock.Span) bool {
 	for grew := true; grew; {
 		grew = false
 		for _, g := range all {
-			if !slices.Contains(chain, g) && g.Span().Overlaps(time.Widen(joinMs, joinMs)) {
+			if reach := g.joinsWithinMs(chain); !slices.Contains(chain, g) && g.Span().Overlaps(time.Widen(reach, reach)) {
 				chain, time, grew = append(chain, g), time.Cover(g.Span()), true
 			}
 		}

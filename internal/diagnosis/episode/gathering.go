@@ -35,25 +35,30 @@ type Attendance struct{ Present, Heard int }
 
 // AskAttendance has the next round count the audiences of a group's senders while reports may be gathered. The result awaits that.
 func (q *Search) AskAttendance(g *Group) func() (map[Audience]Attendance, error) {
-	gathering := q.Gathering(g)
-	until := min(gathering.To, g.Episodes[0].CoreSpan().To, q.Reads.To-window.Reach-report.DefaultDur)
-	// Whole seconds let a storm's tickets ask the same few questions.
-	const second = 1000
-	span := clock.Span{From: (gathering.From/second-1)*second + second/2, To: (until-1)/second*second + second/2}
-	var senders []string
-	for _, e := range g.Episodes {
-		senders = append(senders, e.From)
+	if g.rollCall == nil {
+		g.rollCall = &pendingProbe{Probe: q.rollCallOn(g)}
+		q.pendingProbes = append(q.pendingProbes, g.rollCall)
 	}
-	pending := &pendingProbe{Probe: window.RollCall(senders, span, q.Reads)}
-	q.pendingProbes = append(q.pendingProbes, pending)
 	return func() (map[Audience]Attendance, error) {
-		if pending.answer == nil {
+		if g.rollCall.answer == nil {
 			if _, err := q.round(Question{}); err != nil {
 				return nil, err
 			}
 		}
-		return attendanceIn(pending.answer.Spelled().Outcomes), nil
+		return attendanceIn(g.rollCall.answer.Spelled().Outcomes), nil
 	}
+}
+
+func (q *Search) rollCallOn(g *Group) window.Probe {
+	gathering := q.Gathering(g)
+	until := min(gathering.To, g.Episodes[0].CoreSpan().To, q.Reads.To-window.Reach-report.DefaultDur)
+	// Whoever has reported on any part of the last tick is heard, so that one begins at about the last instant.
+	span := clock.Span{From: tickStart(gathering.From - latticeMs/2), To: wholeTicks(until-latticeMs/4) + latticeMs}
+	var senders []string
+	for _, e := range g.Episodes {
+		senders = append(senders, e.From)
+	}
+	return window.RollCall(senders, span, q.Reads)
 }
 
 // pendingProbe is a probe that goes with the next round, whatever that is for.
@@ -72,6 +77,8 @@ func (q *Search) gridOn(g *Group, span clock.Span) window.Grid {
 			grid.Tracks = append(grid.Tracks, stream.Track)
 		}
 	}
+	grid.Span = inWholeSeconds(grid.Span)
+	slices.Sort(grid.From)
 	slices.Sort(grid.Tracks)
 	return grid
 }

@@ -17,6 +17,9 @@ type Group struct {
 	Episodes []*Episode
 	Probe    window.Probe
 	Answer   *window.ProbeAnswer
+	// rollCall, and viewers by relay, are the further questions that have been asked about it. Some are asked ahead of need.
+	rollCall *pendingProbe
+	viewers  map[string]*pendingGrid
 }
 
 func (h *Group) cost(span clock.Span) (ms int64) {
@@ -75,15 +78,14 @@ func (q *Search) ProbeFor(lead *Episode, episodes []*Episode) window.Probe {
 		core.From = max(core.From, min(q.Span.From, core.To-ProbeMs))
 		core.To = core.From + ProbeMs
 	}
+	placed := lead.placeExactly(core, limits)
+	if q.Crowded {
+		placed = lead.placeOnLattice(core, limits)
+	}
 	p := window.Probe{
-		Ruler: window.NewRuler(core, leadMs+lead.ErrMs, trailMs+lead.ErrMs, limits),
+		Ruler: placed.ruler, Core: placed.core, Need: (placed.core.Len() + 1) / 2, Slack: placed.slack,
 		Until: reads.To, Near: lead.Link.Relay,
 	}
-	for _, span := range lead.core {
-		p.Core |= p.Ruler.Ticks(span.Intersect(core))
-	}
-	p.Slack = int((lead.ErrMs + 1<<p.Ruler.Shift/2) >> p.Ruler.Shift)
-	p.Need = (p.Core.Len() + 1) / 2
 	if lead.Coarse {
 		// The loss was somewhere in a long report.
 		p.Ruler = window.NewRuler(lead.Reported(), 0, 0, limits)
@@ -93,16 +95,10 @@ func (q *Search) ProbeFor(lead *Episode, episodes []*Episode) window.Probe {
 		}
 		p.Need = max(1, min(p.Core.Len()/2, int(lead.WorstMs/2>>p.Ruler.Shift)))
 	} else if core.From == lead.core[0].From && !lead.HiddenStart {
-		opening := int64(looseOpeningMs)
-		if lead.Outage {
-			opening = max(crispOpeningMs, lead.darkBy-core.From)
-		}
-		// Both are measured from the middle of a tick, so that a storm's tickets ask the same few questions.
-		p.Opening = p.Ruler.Ticks(clock.Span{From: core.From, To: p.Ruler.Middle(core.From) + opening}) & p.Core
+		p.Opening = placed.opening & p.Core
 		// Trouble before the episode sets a witness apart only if the viewer had none then.
-		before := clock.Span{From: p.Ruler.Span.From, To: p.Ruler.Middle(lead.Span.From) - leadGapMs - lead.ErrMs - 1<<p.Ruler.Shift}
-		if lead.part != entire || touched(lead.viewings, func(b *sample) bool { return b.sign >= symptom.Lossy }).Overlap(before) == 0 {
-			p.Lead = p.Ruler.Ticks(before)
+		if lead.part != entire || touched(lead.viewings, func(b *sample) bool { return b.sign >= symptom.Lossy }).Overlap(placed.lead) == 0 {
+			p.Lead = p.Ruler.Ticks(placed.lead)
 		}
 	}
 	if lead.Viewer != nil {

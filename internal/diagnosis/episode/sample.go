@@ -171,13 +171,20 @@ type Viewers struct{ Here, Anywhere int }
 // AskViewersBefore has the next round count who was taking in each sender of a group before its time. The result awaits that.
 // It looks some way back, as the reports of those who are furthest behind end earliest.
 func (q *Search) AskViewersBefore(s Subject) func() (map[string]Viewers, error) {
-	until := min(max(s.Group.Episodes[0].Span.From-leadGapMs, q.Reads.From+report.DefaultDur), q.Reads.To-window.Reach-report.DefaultDur)
-	grid := q.gridOn(s.Group, clock.Span{From: until - baselineMs, To: until + 1})
-	grid.Relay = q.narrowedTo(s.Relay)
-	pending := q.askSoon(grid)
+	g := s.Group
+	pending := g.viewers[s.Relay]
+	if pending == nil {
+		until := min(max(g.Episodes[0].Span.From-leadGapMs, q.Reads.From+report.DefaultDur), q.Reads.To-window.Reach-report.DefaultDur)
+		grid := q.gridOn(g, clock.Span{From: until - baselineMs, To: until + 1})
+		grid.Relay = q.narrowedTo(s.Relay)
+		if pending = q.askSoon(grid); g.viewers == nil {
+			g.viewers = map[string]*pendingGrid{}
+		}
+		g.viewers[s.Relay] = pending
+	}
 	return func() (map[string]Viewers, error) {
 		series, err := q.await(pending)
-		return mostViewers(grid.WithoutFlood(series), s.Relay), err
+		return mostViewers(pending.WithoutFlood(series), s.Relay), err
 	}
 }
 

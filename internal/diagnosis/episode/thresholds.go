@@ -117,7 +117,7 @@ const (
 	vagueDurMs = 2200
 	// averagedClocks is how many uncorrected clocks it takes for their errors to cancel.
 	averagedClocks = 5
-	// joinMs is how far apart two episodes can be and still turn out to be one fault, once the witnesses have dated them.
+	// joinMs is how far apart two vaguely placed episodes can be and still turn out to be one fault, once the witnesses have dated them.
 	joinMs = 2 * LullMs
 	// mostProbes bounds the work of one ticket.
 	mostProbes = 6

@@ -87,6 +87,9 @@ func (q *evaluation) compare(groups, earlier []*episode.Group, witnesses int) er
 			h.Probe.Witnesses = witnesses
 		}
 	}
+	if q.Crowded && earlier == nil {
+		q.askAhead(groups)
+	}
 	return q.Compare(groups, earlier, q.likelyPeers(groups))
 }
 

@@ -143,6 +143,19 @@ func (q *evaluation) likelyPeers(groups []*episode.Group) (likely []subject) {
 	return likely
 }
 
+// askAhead has a crowd's first probes take along what would most likely need a round of its own. A wrong guess changes no finding.
+// Most of a crowd's recent episodes are shared, and need a roll call. With no account of the sender's, the blame rests on how many have reported.
+func (q *evaluation) askAhead(groups []*episode.Group) {
+	for _, g := range groups {
+		if !q.Gathering(g).Empty() {
+			q.AskAttendance(g)
+		}
+		if lead := g.Episodes[0]; len(lead.Intact) > 0 && !q.Senders[lead.From].ReportedOn(lead.CoreSpan()) {
+			q.AskViewersBefore(subject{Group: g, Relay: lead.Link.Relay})
+		}
+	}
+}
+
 func (q *evaluation) questionsOn(subjects []subject) (questions []relayvote.Question) {
 	for _, key := range subjects {
 		questions = append(questions, relayvote.Question{Relay: key.Relay, Episode: key.Group.Time(), Cut: key.Group.MayGoOn(), Gathering: q.Gathering(key.Group)})

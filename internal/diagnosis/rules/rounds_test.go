@@ -39,6 +39,7 @@ func TestACrowdIsAskedOnlyAboutWhatCouldBeTheWorstEpisode(t *testing.T) {
 	}{
 		{"lesser ones", "8..13 downlink v1\n20..30 downlink v1\n42..50 uplink sam", 3, 1},
 		{"two that could be one worse fault", "8..18 uplink sam\n30..37 uplink host\n38..45 uplink sam", 3, 3},
+		{"flaps too far apart to be joined", "8..12 uplink host\n16..22 uplink host\n26..30 uplink host\n34..38 uplink host", 4, 1},
 		{"one beside the worst", "20..30 uplink sam\n27..40 uplink host", 2, 2},
 	} {
 		accounts := parseScene(t, twoSenders+"v1..12 relay=a\n"+c.events).play()
@@ -50,6 +51,22 @@ func TestACrowdIsAskedOnlyAboutWhatCouldBeTheWorstEpisode(t *testing.T) {
 		}
 		if small.probes != c.all || crowd.probes != c.fewer {
 			t.Errorf("%s: %d probes, and %d in a crowd; want %d and %d", c.name, small.probes, crowd.probes, c.all, c.fewer)
+		}
+	}
+}
+
+func TestACrowdsTicketOnAFreshFaultTakesNoFurtherRound(t *testing.T) {
+	for name, events := range map[string]string{
+		"with a roll call":             "20..30 uplink host\n33..90 missing host sam v1..12",
+		"with the viewers before it":   "20..30 uplink host\n20..90 missing host",
+		"with a roll call and viewers": "20..30 uplink host\n20..90 missing host\n33..90 missing sam v1..12",
+	} {
+		accounts := parseScene(t, twoSenders+"v1..6 relay=a\nv7..12 relay=b\n"+events).play()
+		small, crowd := newRoom(t, accounts, nil), newRoom(t, accounts, nil)
+		want := must(rules.Judge(small, "v1", wholeSpan, rules.Options{}))(t)
+		got := must(rules.Judge(crowd, "v1", wholeSpan, rules.Options{Audience: 60_000}))(t)
+		if got.Blame != want.Blame || got.Culprit != "host" || crowd.rounds != 3 || small.rounds <= 3 {
+			t.Errorf("%s: %q in %d rounds, and outside a crowd %q in %d", name, got.Sentence, crowd.rounds, want.Sentence, small.rounds)
 		}
 	}
 }

@@ -39,6 +39,7 @@ func TestFindingsChangeOnlyWithTheVersion(t *testing.T) {
 			for _, among := range []relayvote.Others{nil, others} {
 				sum.Write([]byte(must(rules.Judge(room, person, wholeSpan, rules.Options{Others: among}))(t).Digest))
 			}
+			sum.Write([]byte(must(rules.Judge(room, person, wholeSpan, rules.Options{Others: others, Audience: 60_000}))(t).Digest))
 		}
 	}
 	got := fmt.Sprintf("%x", sum.Sum(nil)[:12])
