@@ -1,76 +1,106 @@
 package summary
 
 import (
-	"math"
-	"slices"
+	"iter"
 	"sync/atomic"
+
+	"example.com/freezeframe/internal/lane/clock"
 )
 
-// Change says that a report has told of a session, from a time on.
-type Change struct {
-	From int64
-	Slot uint32
-	// OldestMark is an index in Marks.All. The report has changed no mark before it.
-	OldestMark uint32
-	// prolonged says that it did no more to Watching than prolong the session's newest interval.
-	prolonged bool
-}
-
-// noMark is the OldestMark of a report with no sign.
-const noMark = math.MaxUint32
-
-// changes is the log by which what was worked out from an open set is kept up to date.
-type changes struct {
+// Log has the latest of what reports have added to a list of an open set, before that was joined with its neighbours.
+// What was worked out from the set is kept up to date by it. A report that is withdrawn is logged once more.
+type Log struct {
 	// followed is set by readers. Most sets never have one, and keep no log.
 	followed atomic.Bool
-	// log has the latest changes, and dropped counts those before them.
-	log     []Change
-	dropped int
-	// seen is how many changes any reader has had.
+	// chunks are full but for the last. Dropped counts the intervals before them, and logged all.
+	chunks          []*logChunk
+	dropped, logged int
+	// seen is how many intervals any reader has had.
 	seen atomic.Int64
 }
 
-// mostChanges is eight seconds of a full lane whose sessions send each report at once.
-const mostChanges = 1 << 17
+type logChunk struct {
+	// covers lets a reader of the past skip the present, which nearly all chunks are about.
+	covers    clock.Span
+	intervals [chunkIntervals]Interval
+}
 
-func (c *changes) add(one Change) {
-	if !c.followed.Load() {
+// A log holds eight seconds of a full lane in a fault.
+const chunkIntervals, mostChunks = 255, 1024
+
+// prolonging says, of a logged run, that it did no more than prolong its session's newest interval.
+const prolonging Traits = 1 << TraitBits
+
+func (l *Log) add(one *Interval) {
+	at := l.logged % chunkIntervals
+	if at == 0 {
+		l.beginChunk()
+	}
+	c := l.chunks[len(l.chunks)-1]
+	c.covers = c.covers.Cover(one.Span())
+	// The reports that a session sent together mostly come to one run.
+	if unseen := l.logged > int(l.seen.Load()); at > 0 && unseen {
+		if last := &c.intervals[at-1]; last.isProlongedBy(one) {
+			last.cover(one.Span())
+			return
+		}
+	}
+	c.intervals[at] = *one
+	l.logged++
+}
+
+func (s *Interval) isProlongedBy(next *Interval) bool {
+	sameSeries := s.Slot == next.Slot && s.ID == next.ID && s.Traits&Alone == 0
+	return next.Traits == prolonging && sameSeries && s.joins(next.Span(), 0)
+}
+
+func (l *Log) beginChunk() {
+	if len(l.chunks) < mostChunks {
+		l.chunks = append(l.chunks, new(logChunk))
 		return
 	}
-	if last := len(c.log) - 1; c.dropped+last >= int(c.seen.Load()) && c.log[last].Slot == one.Slot {
-		c.reachBack(one.From, one.OldestMark)
-		c.log[last].prolonged = c.log[last].prolonged && one.prolonged
-		return
-	}
-	if len(c.log) == mostChanges {
-		c.log, c.dropped = slices.Delete(c.log, 0, mostChanges/2), c.dropped+mostChanges/2
-	} else if len(c.log) == cap(c.log) {
-		c.log = slices.Grow(c.log, len(c.log)) // append would copy a large one five times as often
-	}
-	c.log = append(c.log, one)
+	oldest := l.chunks[0]
+	oldest.covers = clock.Span{}
+	l.chunks, l.dropped = append(l.chunks[1:], oldest), l.dropped+chunkIntervals
 }
 
-// reachBack notes that the latest report told of an earlier time too, or changed an older mark.
-func (c *changes) reachBack(from int64, mark uint32) {
-	if last := len(c.log) - 1; last >= 0 {
-		c.log[last].From, c.log[last].OldestMark = min(c.log[last].From, from), min(c.log[last].OldestMark, mark)
+// Follow returns the place of the next interval that will be logged. It counts as a read.
+func (l *Log) Follow() (place int) {
+	if !l.followed.Load() || int(l.seen.Load()) != l.logged { // a store would take the cache line from the other readers
+		l.followed.Store(true)
+		l.seen.Store(int64(l.logged))
+	}
+	return l.logged
+}
+
+// Has reports whether the log still has all from a place on. It has not if that is negative.
+func (l *Log) Has(place int) bool { return place >= l.dropped }
+
+// From yields, in order, the intervals from a place on that overlap a span. The log must have them.
+func (l *Log) From(place int, span clock.Span) iter.Seq[*Interval] {
+	return func(yield func(*Interval) bool) {
+		for at, end := place-l.dropped, l.logged-l.dropped; at < end; at += chunkIntervals - at%chunkIntervals {
+			c := l.chunks[at/chunkIntervals]
+			if !c.covers.Overlaps(span) {
+				continue
+			}
+			some := c.intervals[at%chunkIntervals : min(chunkIntervals, at%chunkIntervals+end-at)]
+			for i := range some {
+				if one := &some[i]; one.overlaps(span) && !yield(one) {
+					return
+				}
+			}
+		}
 	}
 }
 
-// ChangesSince lists, in order, the reports that were added since the call that returned seen. Those that a session sent together
-// may be one Change. It is not complete if they were too many, or if seen is negative. It counts as a read, of a set that must be Open.
-func (s *Set) ChangesSince(seen int) (_ []Change, nowSeen int, complete bool) {
-	c := &s.open.changes
-	nowSeen = c.dropped + len(c.log)
-	if !c.followed.Load() || int(c.seen.Load()) != nowSeen { // a store would take the cache line from the other readers
-		c.followed.Store(true)
-		c.seen.Store(int64(nowSeen))
-	}
-	if seen < c.dropped {
-		return nil, nowSeen, false
-	}
-	return c.log[seen-c.dropped:], nowSeen, true
-}
+// Logs returns those of Watching and of Marks. The set must be Open.
+func (s *Set) Logs() [2]*Log { return [...]*Log{&s.open.runs, &s.open.marks} }
 
 // Open reports whether the set has the form that can take more reports. Sealed says whether it may get any.
 func (s *Set) Open() bool { return s.open != nil }
+
+// Holds reports whether the interval says all that another of the same series does.
+func (s *Interval) Holds(other *Interval) bool {
+	return s.Traits == other.Traits&^prolonging && s.From <= other.From && other.to() <= s.to()
+}

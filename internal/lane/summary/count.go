@@ -4,6 +4,14 @@ import (
 	"example.com/freezeframe/internal/lane/clock"
 )
 
+// Reports counts all of the set's reports.
+func (s *Set) Reports() int {
+	if s.sealed == nil {
+		return s.open.arrivals.reports
+	}
+	return s.sealed.reports
+}
+
 // Count returns how many of the sets' reports end in the span.
 func Count(sets []*Set, span clock.Span) int {
 	n := 0

@@ -69,35 +69,35 @@ type Intervals struct {
 // series is the intervals that may be joined with each other.
 type series struct{ slot, id, traits uint32 }
 
-// add records that id had the traits during a span, by a report that ended at end. It returns the index of the interval that says so.
-func (l *Intervals) add(slot, id uint32, t Traits, during clock.Span, end int64) (index uint32) {
-	index, _ = l.addApart(slot, id, t, during, end, 0)
-	return index
+// intervalOf says that id had the traits during a span, by a report that ended at end.
+func intervalOf(slot, id uint32, t Traits, during clock.Span, end int64) Interval {
+	one := Interval{From: during.From, Length: int32(during.Length()), Traits: t, Slot: slot, ID: id}
+	if end-during.From > Reach {
+		one.Traits, one.endsBefore = t|Alone, int16(during.To-end)
+	}
+	return one
 }
 
-// addApart is add, but joins the span only to an interval that it makes leastGrowth ms longer.
-// It also reports whether it did no more than prolong the session's newest interval.
-func (l *Intervals) addApart(slot, id uint32, t Traits, during clock.Span, end, leastGrowth int64) (index uint32, prolonged bool) {
+// add joins an interval only to one that it makes leastGrowth ms longer. It reports whether it did no more than prolong the session's newest.
+func (l *Intervals) add(one *Interval, leastGrowth int64) (prolonged bool) {
+	slot, during := one.Slot, one.Span()
 	if missing := int(slot) + 1 - len(l.Newest); missing > 0 {
 		l.Newest = append(l.Newest, make([]uint32, missing)...)
 	}
-	var endsBefore int16
-	if end-during.From > Reach {
-		t, endsBefore = t|Alone, int16(during.To-end)
-	} else {
+	if one.Traits&Alone == 0 {
 		at := l.Newest[slot]
 		for depth := 0; at != 0 && depth < joinDepth; at, depth = l.Previous[at-1], depth+1 {
-			if s := &l.All[at-1]; s.ID == id && s.Traits == t && s.joins(during, leastGrowth) {
+			if s := &l.All[at-1]; s.ID == one.ID && s.Traits == one.Traits && s.joins(during, leastGrowth) {
 				prolonged = depth == 0 && s.From <= during.From
 				s.cover(during)
-				return at - 1, prolonged
+				return prolonged
 			}
 		}
 		if at != 0 {
-			key := series{slot, id, uint32(t)}
+			key := series{slot, one.ID, uint32(one.Traits)}
 			if latest := l.latest[key]; latest != 0 && l.All[latest-1].joins(during, leastGrowth) {
 				l.All[latest-1].cover(during)
-				return latest - 1, false
+				return false
 			}
 			if l.latest == nil {
 				l.latest = map[series]uint32{}
@@ -105,14 +105,13 @@ func (l *Intervals) addApart(slot, id uint32, t Traits, during clock.Span, end, 
 			l.latest[key] = uint32(len(l.All)) + 1
 		}
 	}
-	fresh := Interval{From: during.From, Length: int32(during.Length()), endsBefore: endsBefore, Traits: t, Slot: slot, ID: id}
 	if len(l.All) == cap(l.All) {
 		// append would copy a large list five times as often.
 		l.All, l.Previous = slices.Grow(l.All, len(l.All)), slices.Grow(l.Previous, len(l.All))
 	}
-	l.All, l.Previous = append(l.All, fresh), append(l.Previous, l.Newest[slot])
+	l.All, l.Previous = append(l.All, *one), append(l.Previous, l.Newest[slot])
 	l.Newest[slot] = uint32(len(l.All))
-	return l.Newest[slot] - 1, false
+	return false
 }
 
 // joins reports whether a span touches the interval, and would make it at least so many ms longer.
@@ -179,13 +178,8 @@ func (l *Intervals) near(span clock.Span, wanted []bool, visit func(*Interval) (
 
 // OfSession is Near for one session.
 func (l *Intervals) OfSession(slot uint32, span clock.Span, visit func(*Interval)) {
-	l.OfSessionSince(slot, 0, span, visit)
-}
-
-// OfSessionSince is OfSession, but passes over the intervals of All that come before an index.
-func (l *Intervals) OfSessionSince(slot, oldest uint32, span clock.Span, visit func(*Interval)) {
 	if int(slot) < len(l.Newest) {
-		for at := l.Newest[slot]; at > oldest; at = l.Previous[at-1] {
+		for at := l.Newest[slot]; at != 0; at = l.Previous[at-1] {
 			if s := &l.All[at-1]; s.overlaps(span) {
 				visit(s)
 			}

@@ -30,35 +30,5 @@ func (s *Set) FetchFor(slots []uint32, plans []*Plan) {
 	}
 }
 
-// FetchSessions asks for the memory that OfSessionSince will need for some sessions, if the list is being built. Oldest is by slot, or nil.
-// It follows their chains side by side. For one alone, the processor would wait for memory at every step.
-func (l *Intervals) FetchSessions(slots, oldest []uint32) {
-	type chain struct{ at, oldest uint32 }
-	var few [64]chain
-	chains := few[:0]
-	for _, slot := range slots {
-		if int(slot) >= len(l.Newest) {
-			continue
-		}
-		one := chain{at: l.Newest[slot]}
-		if oldest != nil {
-			one.oldest = oldest[slot]
-		}
-		if one.at > one.oldest {
-			chains = append(chains, one)
-		}
-	}
-	for len(chains) > 0 {
-		going := chains[:0]
-		for _, one := range chains {
-			prefetch.Of(&l.All[one.at-1]).Fetch()
-			if one.at = l.Previous[one.at-1]; one.at > one.oldest {
-				going = append(going, one)
-			}
-		}
-		chains = going
-	}
-}
-
 // watchedPageBytes is a shape's page with its amounts.
 const watchedPageBytes = 144

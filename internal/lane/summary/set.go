@@ -104,7 +104,7 @@ type builder struct {
 	planned    int
 	readings   []trackState
 
-	changes     changes
+	runs, marks Log
 	instalments instalments
 	// narrow, if set, says which tracks to take in.
 	narrow *Pruning
@@ -201,8 +201,13 @@ func (s *Set) AddPlain(slot uint32, at clock.Placement, p *Plan, dur int64, hidd
 
 	interval, watched := spanCovered(at, dur), s.tallyOf(p, hidden)
 	s.Covers = s.Covers.Cover(interval.Widen(SeamMs+Blur+freezeReachMs, Blur))
-	_, prolonged := s.Watching.addApart(slot, uint32(watched.id), 0, interval.Widen(SeamMs, 0), at.End, interval.Length()-jitterOf(interval))
-	b.changes.add(Change{From: interval.From - SeamMs, Slot: slot, OldestMark: noMark, prolonged: prolonged})
+	run := intervalOf(slot, uint32(watched.id), 0, interval.Widen(SeamMs, 0), at.End)
+	if s.Watching.add(&run, interval.Length()-jitterOf(interval)) {
+		run.Traits |= prolonging
+	}
+	if b.runs.followed.Load() {
+		b.runs.add(&run)
+	}
 	b.spread(watched, interval, nil)
 }
 
@@ -261,18 +266,19 @@ func (s *Set) mark(slot uint32, p *Plan, interval clock.Span, at clock.Placement
 		}
 		sign := r.sign
 		if sign == symptom.Hurt {
-			s.Hurts.add(slot, t.stream, Traits(sign), during, at.End)
+			hurt := intervalOf(slot, t.stream, Traits(sign), during, at.End)
+			s.Hurts.add(&hurt, 0)
 			sign = symptom.Lossy
 		}
 		if r.dark {
 			// The outage began in the report before, which may have no sign of it.
 			during.From -= report.DefaultDur
 		}
-		index := s.Marks.add(slot, t.stream, Traits(sign)|r.flags|flags, during, at.End)
-		if !s.lasting {
-			index = 0 // Withdraw may move it
+		mark := intervalOf(slot, t.stream, Traits(sign)|r.flags|flags, during, at.End)
+		s.Marks.add(&mark, 0)
+		if b.marks.followed.Load() {
+			b.marks.add(&mark)
 		}
-		b.changes.reachBack(during.From, index)
 		if r.lostMs > 0 && dur > 0 {
 			b.countLoss(t, p.relay, interval, r)
 		}

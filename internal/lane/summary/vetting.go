@@ -15,7 +15,7 @@ import (
 type Vetting struct {
 	span   clock.Span
 	stored []vetted // by slot
-	// seen has, by serial, how many changes of each open set have been looked at.
+	// seen has, by serial, how many of each open set's logged runs have been looked at.
 	seen map[uint64]int
 	// doubtful has, in order, the slots that may be Overlapping.
 	doubtful []uint32
@@ -82,14 +82,13 @@ func (v *Vetting) Doubtful(open []*Set) (slots []uint32, flooded bool) {
 		}
 	}
 	for _, s := range open {
-		changes, complete := v.changesOf(s)
-		for _, c := range changes {
-			harmless := s == newest && c.prolonged && int(c.Slot/64) < len(v.last) && v.last[c.Slot/64]>>(c.Slot%64)&1 != 0
-			if !harmless {
-				v.vet(c.Slot, open, newest)
+		if seen, logged := v.follow(s); logged {
+			for run := range s.open.runs.From(seen, clock.Always) {
+				isLast := int(run.Slot/64) < len(v.last) && v.last[run.Slot/64]>>(run.Slot%64)&1 != 0
+				if harmless := s == newest && run.Traits&prolonging != 0 && isLast; !harmless {
+					v.vet(run.Slot, open, newest)
+				}
 			}
-		}
-		if complete {
 			continue
 		}
 		for slot, at := range s.Watching.Newest {
@@ -101,16 +100,14 @@ func (v *Vetting) Doubtful(open []*Set) (slots []uint32, flooded bool) {
 	return slices.Clone(v.doubtful), v.flooded
 }
 
-func (v *Vetting) changesOf(s *Set) (changes []Change, complete bool) {
+// follow returns how many of a set's logged runs had been looked at, and whether its log has all the others.
+func (v *Vetting) follow(s *Set) (seen int, logged bool) {
 	if s.Serial() == 0 {
-		return nil, false
+		return 0, false
 	}
 	seen, known := v.seen[s.Serial()]
-	if !known {
-		seen = -1
-	}
-	changes, v.seen[s.Serial()], complete = s.ChangesSince(seen)
-	return changes, complete
+	v.seen[s.Serial()] = s.open.runs.Follow()
+	return seen, known && s.open.runs.Has(seen)
 }
 
 func (v *Vetting) vet(slot uint32, open []*Set, newest *Set) {

@@ -158,7 +158,7 @@ func (m *ScanCache) plan(a *asking, lane Caching) {
 	if a.place.filled.Load() {
 		stored, unsealed, known := lane.Outline(page.reads())
 		if known {
-			h := holdings{serials: stored}
+			h := holdings{stored: stored}
 			h.add(unsealed, page.reads())
 			a.askRaster(lane, &h, nil)
 		}
@@ -234,7 +234,7 @@ func countQuery(all []asking) {
 
 // ask may return what must be called before the place is asked again.
 func (at *place) ask(a *asking, h *holdings, shared *room) (apart senderSet, making func()) {
-	if len(h.serials) == 0 {
+	if !h.lasts() {
 		return 0, nil
 	}
 	at.mu.Lock()

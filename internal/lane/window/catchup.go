@@ -1,7 +1,7 @@
 package window
 
 import (
-	"cmp"
+	"maps"
 	"slices"
 
 	"example.com/freezeframe/internal/lane/clock"
@@ -11,12 +11,11 @@ import (
 
 // holdings is the sets that a lane has of a page.
 type holdings struct {
-	// serials has those of all the kept sets, in order. Unless whole is set, kept has only those that are not Sealed.
-	serials []uint64
-	kept    []*summary.Set
-	whole   bool
-	// passing has the sets that may take back what they say.
-	passing []*summary.Set
+	// stored has the serials of the Sealed sets, in order. Sealed has those sets too, if whole is set.
+	stored []uint64
+	sealed []*summary.Set
+	whole  bool
+	open   []*summary.Set
 }
 
 // add takes those of some sets that have reports that end in a span.
@@ -24,15 +23,53 @@ func (h *holdings) add(sets []*summary.Set, ends clock.Span) {
 	for _, s := range sets {
 		switch {
 		case !s.Ends.Overlaps(ends):
-		case s.Serial() == 0:
-			h.passing = append(h.passing, s)
+		case s.Sealed():
+			h.stored, h.sealed = append(h.stored, s.Serial()), append(h.sealed, s)
 		default:
-			h.serials, h.kept = append(h.serials, s.Serial()), append(h.kept, s)
+			h.open = append(h.open, s)
 		}
 	}
 }
 
-func (h *holdings) all() []*summary.Set { return slices.Concat(h.kept, h.passing) }
+func (h *holdings) all() []*summary.Set { return slices.Concat(h.sealed, h.open) }
+
+// lasts reports whether any of the sets outlives a question.
+func (h *holdings) lasts() bool {
+	return len(h.stored) > 0 || slices.ContainsFunc(h.open, func(s *summary.Set) bool { return s.Serial() != 0 })
+}
+
+// source is what a raster knows of an open set.
+type source struct {
+	*mapping
+	// seen is the places in its logs up to which the rows have all. The set then had so many reports, with these ends.
+	seen    [lists]int
+	reports int
+	ends    clock.Span
+	// A set that is Lasting is large, and must not be held after its seal. It is known by its serial, and any other by itself.
+	serial    uint64
+	revocable *summary.Set
+}
+
+// sourceOf is for a set of which the rows have all, or are about to.
+func sourceOf(s mapped) source {
+	known := source{mapping: s.mapping, reports: s.set.Reports(), ends: s.set.Ends, serial: s.set.Serial()}
+	for list, log := range s.set.Logs() {
+		known.seen[list] = log.Follow()
+	}
+	if !s.set.Lasting() {
+		known.revocable = s.set
+	}
+	return known
+}
+
+func (known *source) is(s *summary.Set) bool {
+	return known.revocable == s || known.revocable == nil && known.serial == s.Serial()
+}
+
+// became reports whether a block has taken the set's place, with no report that the rows lack.
+func (known *source) became(block *summary.Set) bool {
+	return known.revocable == nil && known.ends == block.Ends && known.reports == block.Reports()
+}
 
 // readiness is whether a raster can answer.
 type readiness uint8
@@ -45,236 +82,173 @@ const (
 	spent
 )
 
-// catchUp adds all that the sets have come to say of the time before until.
+// catchUp makes the rows right for the time before until.
 func (x *raster) catchUp(r *roster.Roster, h *holdings, until int64) readiness {
 	const mostAlone = 1 << 17
 	if len(x.alone) > mostAlone || len(x.relays.list()) > 2*mostRelays {
 		return spent
 	}
-	x.admit(r)
-	if !slices.EqualFunc(x.sets, h.serials, func(known source, serial uint64) bool { return known.serial == serial }) {
-		if state := x.exchangeSets(h); state != ready {
-			return state
-		}
-	}
-	var few [4]mapped
-	news := append(few[:0], x.sealed...)
-	// Unless the holdings are whole, they have only the last of the sources.
-	sources := x.sets[len(x.sets)-len(h.kept):]
-	for i, s := range h.kept {
-		if s.Sealed() {
-			continue
-		}
-		open := mapped{s, sources[i].mapping}
-		if !x.extend(open) {
-			return spent
-		}
-		sources[i].changes, news = x.noteChanges(open, sources[i].changes), append(news, open)
-	}
-	x.notePassing(h.passing)
-	if harmless := uint8(pageLength - x.ticksBefore(until)); x.stalest > harmless {
-		return x.refresh(h, news, harmless)
-	}
-	return ready
-}
-
-// exchangeSets has the raster follow other sets than before, as after a seal. It keeps its rows and counts where the lane still says all that it did.
-func (x *raster) exchangeSets(h *holdings) readiness {
-	if !h.whole {
+	if !h.whole && !slices.Equal(x.stored, h.stored) {
 		return needsSets
 	}
-	before := x.sets
-	for _, known := range before {
-		switch {
-		case slices.Contains(h.serials, known.serial):
-		case known.mapping == nil:
-			return spent // a block has expired, or has been rewritten
-		case known.revocable == nil: // a block has taken its place
-		case known.revocable.Serial() == 0:
-			return spent // reports have moved
-		default:
-			// Its reports may yet move, and nothing would then tell of that.
-			x.each(known.revocable, func(_ *summary.Intervals, one *summary.Interval) { x.unsettle(one.Slot, one.From) })
-		}
+	x.grow(r.Len())
+	n := newsFor(x)
+	state := x.gatherNews(n, h)
+	if state == ready {
+		n.tell()
+		state = x.settle(h, x.ticksBefore(until))
 	}
-	x.sets = nil
-	for _, s := range h.kept {
-		if i := slices.IndexFunc(before, func(known source) bool { return known.serial == s.Serial() }); i >= 0 {
-			x.sets = append(x.sets, before[i])
-			continue
-		}
-		fresh := mapped{s, new(mapping)}
-		if !x.extend(fresh) {
-			return spent
-		}
-		x.noteMissing(fresh)
-		x.follow(fresh)
-		// Later holdings may not be whole, and would then lack the block from which the stale rows must be mended.
-		if s.Sealed() && x.stalest > 0 {
-			x.sealed = append(x.sealed, fresh)
-		}
-	}
-	return ready
-}
-
-// each visits a set's runs and marks on the page.
-func (x *raster) each(s *summary.Set, visit func(*summary.Intervals, *summary.Interval)) {
-	for _, list := range [...]*summary.Intervals{&s.Watching, &s.Marks} {
-		list.Near(x.covers, func(one *summary.Interval) bool {
-			if int(one.Slot) < len(x.views) {
-				visit(list, one)
-			}
-			return true
-		})
-	}
-}
-
-// noteMissing notes the rows that lack something of a set's.
-func (x *raster) noteMissing(s mapped) {
-	x.eachMissing(s, func(slot uint32, tick int) { x.noteStale(slot, x.time(tick), 0) })
-}
-
-// noteChanges notes the rows that may lack something that an open set has added since so many changes, and returns how many there are now.
-func (x *raster) noteChanges(s mapped, seen int) (nowSeen int) {
-	changes, nowSeen, complete := s.set.ChangesSince(seen)
-	if !complete {
-		x.noteMissing(s)
-	}
-	for _, c := range changes {
-		if c.From < x.covers.To {
-			x.noteStale(c.Slot, c.From, c.OldestMark)
-		}
-	}
-	return nowSeen
-}
-
-// passingInterval is an interval of a set that is not kept.
-type passingInterval struct {
-	list *summary.Intervals
-	summary.Interval
-}
-
-func (x *raster) appendPassing(all []passingInterval, passing []*summary.Set) []passingInterval {
-	for _, s := range passing {
-		x.each(s, func(list *summary.Intervals, one *summary.Interval) { all = append(all, passingInterval{list, *one}) })
-	}
-	return all
-}
-
-// notePassing notes the sessions of whom the passing sets no longer say just what they did. Those sets are small, and keep no log.
-func (x *raster) notePassing(passing []*summary.Set) {
-	was, is := x.passing, x.appendPassing(x.sparePassing[:0], passing)
-	x.passing, x.sparePassing = is, was
-	// A set keeps its intervals in order, and adds at the end. So a walk along both lists matches nearly all that have stayed.
-	matched := 0
-	for i := range was {
-		if matched < len(is) && is[matched] == was[i] {
-			matched++
-		} else {
-			x.unsettle(was[i].Slot, was[i].From)
-		}
-	}
-	for i := range is[matched:] {
-		x.unsettle(is[matched+i].Slot, is[matched+i].From)
-	}
-}
-
-func (x *raster) unsettle(slot uint32, from int64) {
-	x.noteStale(slot, from, 0)
-	x.unsettled.set(slot, true)
-}
-
-func (x *raster) noteStale(slot uint32, from int64, oldestMark uint32) {
-	if int(slot) < len(x.stale) {
-		if x.stale[slot] == 0 || oldestMark < x.oldestMarks[slot] {
-			x.oldestMarks[slot] = oldestMark
-		}
-		ticks := uint8(pageLength - x.tick(max(from, x.covers.From)))
-		x.stale[slot], x.stalest = max(x.stale[slot], ticks), max(x.stalest, ticks)
-	}
-}
-
-// staleRows returns, in order, the slots whose rows may be wrong on more than so many ticks. Stalest is then that of the others.
-func (x *raster) staleRows(harmless uint8) (slots []uint32) {
-	// In a page of the past, only the odd straggler's row is stale.
-	const together = 32
-	var none [together]uint8
-	stalest := uint8(0)
-	for first := 0; first < len(x.stale); first += together {
-		some := x.stale[first:min(first+together, len(x.stale))]
-		if len(some) == together && [together]uint8(some) == none {
-			continue
-		}
-		for i, ticks := range some {
-			if ticks > harmless {
-				slots = append(slots, uint32(first+i))
-			} else {
-				stalest = max(stalest, ticks)
-			}
-		}
-	}
-	x.stalest = stalest
-	return slots
-}
-
-// refresh mends the rows that may be wrong on more than so many ticks. Most need only the sets that have news.
-func (x *raster) refresh(h *holdings, sets []mapped, harmless uint8) readiness {
-	var all []mapped
-	state := ready
-	slots := x.staleRows(harmless)
-	var edits [pageLength / logTicks]int
-	for _, slot := range slots {
-		edits[(pageLength-int(x.stale[slot]))/logTicks]++
-	}
-	x.kept.expect(&edits)
-	for i, slot := range slots {
-		const together = 32
-		if i%together == 0 {
-			for _, s := range sets {
-				s.set.Watching.FetchSessions(slots[i:min(i+together, len(slots))], nil)
-				s.set.Marks.FetchSessions(slots[i:min(i+together, len(slots))], x.oldestMarks)
-			}
-		}
-		tick := pageLength - int(x.stale[slot])
-		news := clock.Span{From: x.time(tick), To: x.covers.To}
-		switch retold := x.unsettled.has(slot) || x.getsSecondView(slot, sets, news); {
-		case !retold:
-			x.kept.noteEdit(&x.table, slot, tick)
-			x.addSession(slot, slot, sets, news, x.oldestMarks[slot], x.noteAlone)
-		case !h.whole:
-			x.stalest, state = max(x.stalest, x.stale[slot]), needsSets
-			continue
-		default:
-			if all == nil {
-				var fits bool
-				if all, fits = x.mapAll(h.all()); !fits {
-					return spent
-				}
-			}
-			x.kept.noteEdit(&x.table, slot, tick)
-			x.clear(slot)
-			x.addSession(slot, slot, all, x.covers, 0, x.noteAlone)
-		}
-		x.stale[slot] = 0
-		x.unsettled.set(slot, false)
-	}
-	if x.stalest == 0 {
-		x.sealed = nil
-	}
+	// After a panic it may not be blank, so this is not deferred.
+	n.release()
 	return state
 }
 
-// getsSecondView reports whether the news would give a session a second view. Its trails would then have to be taken out of the columns.
-func (x *raster) getsSecondView(slot uint32, sets []mapped, news clock.Span) (gets bool) {
-	only := x.views[slot]
-	if only == severalViews {
+// gatherNews finds out how the sets differ from the rows, and follows them from here on.
+func (x *raster) gatherNews(n *news, h *holdings) readiness {
+	// The sources that are left have gone.
+	var few [8]source
+	left := append(few[:0], x.open...)
+	var known [len(few)]source
+	was := known[:0]
+	for _, s := range h.open {
+		var one source
+		if at := slices.IndexFunc(left, func(known source) bool { return known.is(s) }); at >= 0 {
+			one = left[at]
+			left = slices.Delete(left, at, at+1)
+		} else {
+			one = source{mapping: new(mapping), seen: [lists]int{-1, -1}}
+		}
+		was = append(was, one)
+		if set := n.addSet(mapped{s, one.mapping}); !x.extend(n.sets[set]) {
+			return spent
+		}
+	}
+	open := n.sets
+	clear(x.open)
+	x.open = x.open[:0]
+	for i, s := range open {
+		if was[i].revocable != nil && !x.noteWithdrawn(&was[i], open) {
+			return spent
+		}
+		n.readOpen(i, was[i].seen)
+		x.open = append(x.open, sourceOf(s))
+	}
+	for i := range left {
+		if gone := &left[i]; gone.revocable != nil && !x.noteGone(gone, open) {
+			return spent
+		}
+	}
+	if slices.Equal(x.stored, h.stored) {
+		return ready
+	}
+	return x.gatherBlocks(n, h, left)
+}
+
+// gatherBlocks is for when the Sealed sets have changed, and some open ones may have gone.
+func (x *raster) gatherBlocks(n *news, h *holdings, gone []source) readiness {
+	if slices.ContainsFunc(x.stored, func(serial uint64) bool { return !slices.Contains(h.stored, serial) }) {
+		return spent // a block has expired, or has been rewritten
+	}
+	for _, block := range h.sealed {
+		if slices.Contains(x.stored, block.Serial()) {
+			continue
+		}
+		if at := slices.IndexFunc(gone, func(known source) bool { return known.became(block) }); at >= 0 {
+			gone = slices.Delete(gone, at, at+1)
+			continue
+		}
+		set := n.addSet(mapped{block, new(mapping)})
+		if !x.extend(n.sets[set]) {
+			return spent
+		}
+		for list := range lists {
+			n.readAll(set, list)
+		}
+	}
+	x.stored = h.stored
+	return ready
+}
+
+// noteWithdrawn unsettles the rows that have something that a set has taken back. It reports whether its logs still tell.
+func (x *raster) noteWithdrawn(known *source, open []mapped) (tells bool) {
+	s := mapped{known.revocable, known.mapping}
+	if s.set.Serial() != 0 {
+		return true // whatever leaves a kept set stays in the lane as it is
+	}
+	for list, log := range s.set.Logs() {
+		if !log.Has(known.seen[list]) {
+			return false
+		}
+		for one := range log.From(known.seen[list], x.covers) {
+			x.unsettleUnlessSaid(open, s, list, one)
+		}
+	}
+	return true
+}
+
+// noteGone is noteWithdrawn for a set that the lane has dropped. Its reports may yet move, and it would not tell of that.
+func (x *raster) noteGone(known *source, open []mapped) (tells bool) {
+	s := mapped{known.revocable, known.mapping}
+	if !x.extend(s) {
 		return false
 	}
-	for _, s := range sets {
-		s.set.Watching.OfSession(slot, news, func(run *summary.Interval) {
-			only = cmp.Or(only, x.viewOf(s, run))
-			gets = gets || x.viewOf(s, run) != only
+	for list := range lists {
+		s.list(list).Near(x.covers, func(one *summary.Interval) bool {
+			x.unsettleUnlessSaid(open, s, list, one)
+			return true
 		})
 	}
-	return gets
+	return x.noteWithdrawn(known, open)
+}
+
+// unsettleUnlessSaid unsettles the row of one of a set's intervals, unless an open set still says as much. Nearly always one does.
+func (x *raster) unsettleUnlessSaid(open []mapped, from mapped, list int, one *summary.Interval) {
+	said := int(one.Slot) >= len(x.views)
+	for i := 0; i < len(open) && !said; i++ {
+		open[i].list(list).OfSession(one.Slot, one.Span(), func(other *summary.Interval) {
+			said = said || other.Holds(one) && x.sameSeries(list, from, one, open[i], other)
+		})
+	}
+	if !said {
+		x.unsettle(one)
+	}
+}
+
+func (x *raster) sameSeries(list int, aSet mapped, a *summary.Interval, bSet mapped, b *summary.Interval) bool {
+	if list == runs {
+		return x.viewOf(aSet, a) == x.viewOf(bSet, b)
+	}
+	return aSet.trackOf(a) == bSet.trackOf(b)
+}
+
+func (x *raster) unsettle(from *summary.Interval) {
+	tick := x.firstTickOf(from)
+	if known, is := x.unsettled[from.Slot]; !is || tick < known {
+		x.unsettled[from.Slot] = tick
+	}
+}
+
+// settle tells the unsettled rows again from all the sets, if any is wrong on a tick before end.
+func (x *raster) settle(h *holdings, end int) readiness {
+	matters := false
+	for _, tick := range x.unsettled {
+		matters = matters || tick < end
+	}
+	switch {
+	case !matters:
+		return ready
+	case !h.whole:
+		return needsSets
+	}
+	all, fits := x.mapAll(h.all())
+	if !fits {
+		return spent
+	}
+	for _, slot := range slices.Sorted(maps.Keys(x.unsettled)) {
+		x.kept.noteEdit(&x.table, slot, x.unsettled[slot])
+		x.clear(slot)
+		x.addSession(slot, slot, all, x.noteAlone)
+	}
+	x.unsettled = map[uint32]int{} // going through a cleared map costs as much as when it was fullest
+	return ready
 }

@@ -68,6 +68,49 @@ func TestARasterForgetsWhatASetThatHasGoneHadSaid(t *testing.T) {
 	}
 }
 
+// withdraw takes a viewer out of a set of waiting reports, and adds the reports to another set, so many ms later.
+func (l *followedLane) withdraw(t *testing.T, name string, from, to int, laterMs int64) {
+	slot, _ := l.roster.Slot(name)
+	l.sets[from].Withdraw(slot, func() { l.addViewer(t, from, name, hitThroughout) })
+	for _, e := range viewer(name, hitThroughout) {
+		e.at.End += laterMs
+		l.add(t, to, &e)
+	}
+}
+
+// Those who reload with no last report leave reports that wait for good, in a set that keeps changing.
+func TestOnlyARowWhoseReportsMoveIsToldAgain(t *testing.T) {
+	l := newFollowedLane(t, summary.NewSet())
+	for n := range 20 {
+		l.addViewer(t, 0, fmt.Sprint("gone", n), hitThroughout)
+	}
+	x := l.check(t)
+	for _, c := range []struct {
+		name   string
+		change func()
+		retold int
+	}{
+		{"another session's reports wait", func() { l.addViewer(t, 0, "new", hitThroughout) }, 0},
+		{"some cease to wait", func() { l.withdraw(t, "gone0", 0, 1, 0) }, 0},
+		{"some move", func() { l.withdraw(t, "gone1", 0, 0, 3000) }, 1},
+		{"some move and cease to wait", func() { l.withdraw(t, "gone2", 0, 1, -3000) }, 1},
+		{"a seal makes the set again, without the one that had moved", func() {
+			l.sets[0] = summary.NewSet()
+			for n := 3; n < 20; n++ {
+				l.addViewer(t, 0, fmt.Sprint("gone", n), hitThroughout)
+			}
+			l.addViewer(t, 0, "new", hitThroughout)
+		}, 1},
+	} {
+		c.change()
+		state := x.catchUp(&l.roster, &holdings{open: l.sets}, x.covers.To)
+		if state == spent || len(x.unsettled) != c.retold {
+			t.Errorf("when %s, %d rows must be told again, and the raster's state is %d", c.name, len(x.unsettled), state)
+		}
+		l.check(t)
+	}
+}
+
 func TestASealCostsARasterNoCount(t *testing.T) {
 	l := newFollowedLane(t)
 	l.addViewer(t, 0, "hit", hitThroughout)

@@ -69,7 +69,11 @@ func (t *table) addAll(sets []mapped, admits func(*summary.Interval) bool, limit
 			}
 		})
 	}
-	c.addMarks(t, t.nthColumns(0), sets, wanted)
+	columns := make([]*column, len(t.bySender))
+	for sender := range columns {
+		columns[sender] = &t.bySender[sender][0]
+	}
+	c.addMarks(t, columns, sets, wanted)
 	// After a panic it may not be blank, so this is not deferred.
 	spareCanvases.Put(c)
 }
@@ -88,68 +92,29 @@ func (t *table) addColumns(j *judge, sets []mapped) {
 	spareCanvases.Put(c)
 }
 
-// eachMissing visits the rows that lack something of a set's, with the first tick on which they do. It may visit one several times.
-func (t *table) eachMissing(s mapped, visit func(row uint32, tick int)) {
-	c := spareCanvases.Get().(*canvas)
-	note := func(row uint32, tick int) {
-		if tick < pageLength {
-			visit(row, tick)
-		}
-	}
-	s.set.Watching.Batches(t.covers, &c.batch, func(runs []summary.Interval) {
-		for i := range runs {
-			if run := &runs[i]; int(run.Slot) < len(t.views) {
-				note(run.Slot, t.firstMissingOfRun(s, run))
-			}
-		}
-	})
-	for nth, columns := 0, t.nthColumns(0); columns != nil; nth, columns = nth+1, t.nthColumns(nth+1) {
-		c.paintMarks(t, columns, []mapped{s}, func(s mapped, mark *summary.Interval) { note(mark.Slot, t.firstMissingOfMark(s, mark)) })
-		for sender, known := range columns[:c.senders] {
-			c.wipe(sender, func(row uint32, one *trail) { note(row, known.firstMissing(row, one)) })
-		}
-	}
-	spareCanvases.Put(c)
-}
-
-// nthColumns returns, by sender, one of their columns or nil. It is nil if nobody has so many.
-func (t *table) nthColumns(nth int) (columns []*column) {
-	for sender, all := range t.bySender {
-		if nth < len(all) {
-			columns = lengthened(columns, len(t.bySender))
-			columns[sender] = &all[nth]
-		}
-	}
-	return columns
-}
-
 // addMarks fills an empty column of each sender for whom that is not nil. The table must have its views.
 func (c *canvas) addMarks(t *table, columns []*column, sets []mapped, wanted func(*summary.Interval) bool) {
-	c.paintMarks(t, columns, sets, func(s mapped, mark *summary.Interval) {
-		if wanted(mark) {
-			t.mark(mark.Slot, s, mark)
-		}
-	})
+	c.paintMarks(t, columns, sets, wanted)
 	for sender, to := range columns[:c.senders] {
 		if to == nil {
 			continue
 		}
 		painted, graded := c.trailsOn(sender)
 		to.heads, to.grades = slices.Grow(to.heads, roomFor(painted)), slices.Grow(to.grades, roomFor(graded))
-		c.wipe(sender, to.add)
+		c.wipe(sender, to)
 		to.ordered = painted
 	}
 }
 
-// paintMarks paints the marks that are for those columns, and visits the ones of them that are not for the canvas.
-func (c *canvas) paintMarks(t *table, columns []*column, sets []mapped, odd func(mapped, *summary.Interval)) {
+// paintMarks paints the marks that are for those columns, and adds to the table the ones of them that are not for the canvas.
+func (c *canvas) paintMarks(t *table, columns []*column, sets []mapped, wanted func(*summary.Interval) bool) {
 	c.stretch(t)
 	for _, s := range sets {
 		c.chooseBrushes(t, columns, s)
 		s.set.Marks.Batches(t.covers, &c.batch, func(marks []summary.Interval) {
 			for rest := c.paint(&t.page, marks); len(rest) > 0; rest = c.paint(&t.page, rest[1:]) {
-				if int(rest[0].Slot) < c.rows {
-					odd(s, &rest[0])
+				if mark := &rest[0]; int(mark.Slot) < c.rows && wanted(mark) {
+					t.mark(mark.Slot, s, mark)
 				}
 			}
 		})
@@ -217,8 +182,8 @@ func (c *canvas) trailsOn(sender int) (all, graded int) {
 	return all, graded
 }
 
-// wipe takes a sender's trails off the canvas, and visits them in order of row.
-func (c *canvas) wipe(sender int, visit func(row uint32, one *trail)) {
+// wipe takes a sender's trails off the canvas, and adds them to a column in order of row.
+func (c *canvas) wipe(sender int, to *column) {
 	first := sender * c.rows
 	for row, has := range c.shades[first:][:c.rows] {
 		if has == 0 {
@@ -231,7 +196,7 @@ func (c *canvas) wipe(sender int, visit func(row uint32, one *trail)) {
 			c.trail.addShade(shade, ticks[0], ticks[1])
 			*ticks = pageTicks{}
 		}
-		visit(uint32(row), &c.trail)
+		to.add(uint32(row), &c.trail)
 	}
 }
 

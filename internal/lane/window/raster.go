@@ -12,76 +12,51 @@ const mostMembers, mostRelays = 1 << 16, 1 << 13
 
 // raster is a table of a whole page that follows its lane, and the counts that probes have made of it. A session's row is its slot.
 //
-// Kept sets only grow, so an open one's news is added to the rows. That waits for a probe whose ruler it touches:
-// most news is of the present, and most probes are not.
+// What the open sets log is added to the rows before each probe. Only waiting reports can be taken back, when they move.
 type raster struct {
 	table
 	// apart has the senders whose tracks are not joined.
 	apart senderSet
-	sets  []source
-	// sealed has the blocks' sets that have been added since it was made, for as long as stale rows may need them.
-	sealed []mapped
-	// passing is what the sets that are not kept said of the page when they were last read. They may take that back.
-	passing, sparePassing []passingInterval
-	// alone lists the intervals that stand alone, some of them twice. The rows have them, though a probe may not read them all.
-	alone []summary.Interval
-
-	// stale has, by slot, how many of the page's last ticks a row may be wrong on, and stalest is the most.
-	stale   []uint8
-	stalest uint8
-	// oldestMarks has, by slot, the oldest of the open sets' marks that a stale row may lack.
-	oldestMarks []uint32
-	// unsettled has those of the stale rows that must be told again from all the sets.
-	unsettled rowSet
+	// stored has the serials of the Sealed sets that the rows have, and open the other sets.
+	stored []uint64
+	open   []source
+	// alone lists the intervals that stand alone, without their ids. The rows have them, though a probe may not read them all.
+	alone   []summary.Interval
+	isAlone map[summary.Interval]struct{}
+	// unsettled has, by slot, the tick from which a row is wrong until it is told again from all the sets.
+	unsettled map[uint32]int
 	kept      keptCounts
-}
-
-// source is one of a raster's kept sets. Unless that is Sealed, it has the mapping, and how many of its changes have been seen.
-type source struct {
-	*mapping
-	serial  uint64
-	changes int
-	// revocable is the set itself, if it is neither Sealed nor Lasting. Any other is large, and must not be held after its seal.
-	revocable *summary.Set
 }
 
 // newRaster returns nil if the sets name too much. The holdings must be whole. Its counts may take keptBytes.
 // The raster is of no use until fill has been called, which reads nothing that the lane may change.
 func newRaster(p page, apart senderSet, relays *relayNames, r *roster.Roster, h *holdings, keptBytes int) (x *raster, fill func()) {
-	x = &raster{apart: apart, kept: keptCounts{limit: keptBytes}}
+	x = &raster{apart: apart, stored: h.stored, kept: keptCounts{limit: keptBytes}}
+	x.isAlone, x.unsettled = map[summary.Interval]struct{}{}, map[uint32]int{}
 	x.reset(newLegend(relays), p)
 	sets, fits := x.mapAll(h.all())
 	if !fits {
 		return nil, nil
 	}
-	for _, s := range sets[:len(h.kept)] {
-		x.follow(s)
+	for _, s := range sets[len(h.sealed):] {
+		x.open = append(x.open, sourceOf(s))
 	}
-	x.admit(r)
-	x.passing = x.appendPassing(nil, h.passing)
+	x.grow(r.Len())
 	for i := range sets {
 		sets[i].set = sets[i].set.Excerpt(p.covers)
 	}
 	return x, func() { x.addAll(sets, x.noteAlone, new(trackLimit)) }
 }
 
-// follow adds a set to the sources. What it says now must be in the rows, or be noted as stale.
-func (x *raster) follow(s mapped) {
-	known := source{serial: s.set.Serial()}
-	if !s.set.Sealed() {
-		known.mapping = s.mapping
-		_, known.changes, _ = s.set.ChangesSince(0)
-		if !s.set.Lasting() {
-			known.revocable = s.set
-		}
-	}
-	x.sets = append(x.sets, known)
-}
-
 // noteAlone wants every interval.
 func (x *raster) noteAlone(one *summary.Interval) (wanted bool) {
-	if one.Traits&summary.Alone != 0 {
-		x.alone = append(x.alone, *one)
+	if one.Traits&summary.Alone == 0 {
+		return true
+	}
+	bare := *one
+	bare.ID, bare.Traits = 0, summary.Alone
+	if _, known := x.isAlone[bare]; !known {
+		x.alone, x.isAlone[bare] = append(x.alone, bare), struct{}{}
 	}
 	return true
 }
@@ -108,13 +83,6 @@ func (x *raster) extend(s mapped) (fits bool) {
 	}
 	x.grow(len(x.views))
 	return len(x.tracks) <= MaxWitnessTracks
-}
-
-// admit gives rows to the sessions that have joined since.
-func (x *raster) admit(r *roster.Roster) {
-	x.grow(r.Len())
-	x.stale, x.unsettled = lengthened(x.stale, r.Len()), x.unsettled.forRows(r.Len())
-	x.oldestMarks = lengthened(x.oldestMarks, r.Len())
 }
 
 // ask answers a probe if the raster is ready, and has joined no tracks that the probe tells apart.
@@ -146,7 +114,7 @@ func (x *raster) ask(a *asking, h *holdings) (state readiness, apart senderSet) 
 		untold.table = tableFor(p, x.legend, len(untold.slots))
 		defer untold.release()
 		for row, slot := range untold.slots {
-			untold.addSession(uint32(row), slot, sets, p.Ruler.Span, 0, readBy(p.reads()))
+			untold.addSession(uint32(row), slot, sets, readBy(p.reads()))
 		}
 	}
 	j := newJudge(p, x.legend)
@@ -164,7 +132,7 @@ func (x *raster) ask(a *asking, h *holdings) (state readiness, apart senderSet) 
 	case lacksColumns && !h.whole:
 		return needsSets, 0
 	case lacksColumns:
-		// The sets' news must not reach a row but by an edit.
+		// What an unsettled row lacks must not reach it but by an edit.
 		if state = x.catchUp(a.roster, h, x.covers.To); state != ready {
 			return state, 0
 		}
@@ -240,12 +208,10 @@ func (x *raster) mayBeOn(m *Moment) (slots []uint32) {
 }
 
 func (x *raster) bytes() int {
-	const fixed, alone, passing, shape = 1024, 24, 40, 8
-	n := fixed + x.legend.bytes() + x.table.bytes() + x.kept.allBytes() + 5*cap(x.stale) + alone*cap(x.alone) + 2*passing*cap(x.passing)
-	for _, known := range x.sets {
-		if known.mapping != nil {
-			n += shape * (cap(known.views) + cap(known.tracks))
-		}
+	const fixed, alone, unsettled, shape = 1024, 64, 32, 8
+	n := fixed + x.legend.bytes() + x.table.bytes() + x.kept.allBytes() + unsettled*len(x.unsettled) + alone*cap(x.alone)
+	for _, known := range x.open {
+		n += shape * (cap(known.views) + cap(known.tracks))
 	}
 	return n
 }

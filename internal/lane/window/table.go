@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/symptom"
-	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/summary"
+	"example.com/freezeframe/internal/lib/prefetch"
 )
 
 // table holds the stories of a lane's sessions, with a row for each. It is laid out by sender, so that a count reads
@@ -165,6 +165,30 @@ func (t *table) mark(row uint32, s mapped, mark *summary.Interval) {
 	}
 }
 
+// fetchTrails asks the processor for the trails that a batch of marks will join, one step of the way for all of them at a time.
+func (t *table) fetchTrails(s mapped, batch []summary.Interval) {
+	type trailAt struct {
+		*column
+		index int
+	}
+	var all [len(summary.Batch{})]trailAt
+	found := all[:0]
+	for i := range batch {
+		if of := s.trackOf(&batch[i]); of != noTrack {
+			c := &t.bySender[of.sender()][0]
+			if index := c.find(batch[i].Slot); index >= 0 {
+				prefetch.Of(&c.heads[index]).Fetch()
+				found = append(found, trailAt{c, index})
+			}
+		}
+	}
+	for _, one := range found {
+		if at := one.heads[one.index].graded / 2; at != 0 {
+			prefetch.Of(&one.grades[at-1]).Fetch()
+		}
+	}
+}
+
 func (t *table) joinsSender(sender uint32) bool {
 	return int(sender) < len(t.joined) && t.joined[sender]
 }
@@ -222,17 +246,17 @@ func (t *table) firstMissingOfMark(s mapped, mark *summary.Interval) int {
 	}
 }
 
-// addSession is addAll for one slot's intervals in a part of the page. It may pass over the marks before oldestMark: see summary.Change.
-func (t *table) addSession(row, slot uint32, sets []mapped, during clock.Span, oldestMark uint32, wanted func(*summary.Interval) bool) {
+// addSession is addAll for one slot's intervals.
+func (t *table) addSession(row, slot uint32, sets []mapped, wanted func(*summary.Interval) bool) {
 	for _, s := range sets {
-		s.set.Watching.OfSession(slot, during, func(run *summary.Interval) {
+		s.set.Watching.OfSession(slot, t.covers, func(run *summary.Interval) {
 			if wanted(run) {
 				t.attend(row, s, run)
 			}
 		})
 	}
 	for _, s := range sets {
-		s.set.Marks.OfSessionSince(slot, oldestMark, during, func(mark *summary.Interval) {
+		s.set.Marks.OfSession(slot, t.covers, func(mark *summary.Interval) {
 			if wanted(mark) {
 				t.mark(row, s, mark)
 			}
