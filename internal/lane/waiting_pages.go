@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lane/ledger"
 	"example.com/freezeframe/internal/lane/summary"
 	"example.com/freezeframe/report"
 )
@@ -68,6 +69,8 @@ type waitingPage struct {
 	// set is nil until the page is asked about. summed has its reports, by slot.
 	set    *summary.Set
 	summed map[uint32][]Saved
+	// placements is their WaitingSum.
+	placements uint64
 	// stale has the slots whose waiting reports on the page are not those that are summed.
 	stale map[uint32]struct{}
 	// changed says that there have been any such since the last seal.
@@ -106,9 +109,15 @@ func (w *waitingWindows) note(slot uint32, key waitingPageKey) *waitingPage {
 
 // WaitingWindows returns sets that hold the waiting reports that end in the span. They may hold others too. It counts as a read.
 func (l *Lane) WaitingWindows(ends clock.Span) (sets []*summary.Set) {
+	l.eachWaitingPage(ends, func(p *waitingPage) { sets = append(sets, p.set) })
+	return sets
+}
+
+// eachWaitingPage visits the pages that have reports in a span, once they are mended.
+func (l *Lane) eachWaitingPage(ends clock.Span, visit func(*waitingPage)) {
 	if l.waitingWindows.Load() == nil {
 		if l.waiting == 0 {
-			return nil
+			return
 		}
 		l.waitingWindows.CompareAndSwap(nil, new(waitingWindows))
 	}
@@ -122,10 +131,9 @@ func (l *Lane) WaitingWindows(ends clock.Span) (sets []*summary.Set) {
 	for _, p := range w.pagesOf(ends) {
 		l.mend(w, p)
 		if p.set.Ends.Overlaps(ends) {
-			sets = append(sets, p.set)
+			visit(p)
 		}
 	}
-	return sets
 }
 
 // listWaiting finds the pages of all the waiting reports, and sums none.
@@ -164,6 +172,11 @@ func (w *waitingWindows) pagesOf(ends clock.Span) []*waitingPage {
 	return w.inOrder[firstFrom(ends.From>>waitingPageShift):firstFrom((ends.To-1)>>waitingPageShift+1)]
 }
 
+// isSteady reports that a seat's session has no waiting reports, without a wait for its memory.
+func (l *Lane) isSteady(seat int) bool {
+	return !l.irregular[seat] && l.frontiers[seat] != ledger.Settled
+}
+
 // mend makes a page's set that of the reports that now wait on it.
 func (l *Lane) mend(w *waitingWindows, p *waitingPage) {
 	if p.set == nil {
@@ -188,7 +201,9 @@ func (l *Lane) mend(w *waitingWindows, p *waitingPage) {
 		if len(reports) > 0 {
 			p.set.Withdraw(slot, add)
 		}
+		p.placements -= sumOfPlacements(slot, reports, clock.Always)
 		reports = l.appendWaitingOn(reports[:0], slot, p.waitingPageKey)
+		p.placements += sumOfPlacements(slot, reports, clock.Always)
 		add()
 		if len(reports) > 0 {
 			p.summed[slot] = reports

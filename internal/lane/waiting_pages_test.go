@@ -1,6 +1,7 @@
 package lane_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -24,11 +25,15 @@ type askedLane struct {
 	cache  *window.ScanCache
 	// sessions is how many have reports.
 	sessions uint32
+	// sums has each WaitingSum that it has given, by the placements of the reports, and placements has the reverse.
+	sums       map[string]uint64
+	placements map[uint64]string
 }
 
 // newAskedLane registers so many idle sessions too that the lane gets rasters.
 func newAskedLane(sessions uint32) *askedLane {
 	l := &askedLane{Lane: lane.New(0, start), cache: window.NewScanCache(16 << 20), sessions: sessions}
+	l.sums, l.placements = map[string]uint64{}, map[uint64]string{}
 	for n := range 600 {
 		l.Register(report.Session{ID: strconv.Itoa(n), Participant: "p" + strconv.Itoa(n), JoinedAt: start}, start)
 	}
@@ -185,6 +190,27 @@ func (l *askedLane) check(t *testing.T, span clock.Span) {
 	}
 }
 
+// checkSum holds that a WaitingSum is the same exactly when the placements are.
+func (l *askedLane) checkSum(t *testing.T, span clock.Span) {
+	t.Helper()
+	var listed []byte
+	for slot := range l.sessions {
+		l.Waiting(slot, func(saved *lane.Saved) {
+			if span.Contains(saved.At.End) {
+				listed = fmt.Appendln(listed, slot, saved.At.End, saved.At.Err)
+			}
+		})
+	}
+	sum, placements := l.WaitingSum(span), string(listed)
+	if earlier, known := l.sums[placements]; known && earlier != sum {
+		t.Fatalf("on %v the same reports have another sum", span)
+	}
+	if earlier, known := l.placements[sum]; known && earlier != placements {
+		t.Fatalf("on %v other reports have the same sum", span)
+	}
+	l.sums[placements], l.placements[sum] = sum, placements
+}
+
 func TestKeptWaitingWindowsAnswerAsIfSummedAfresh(t *testing.T) {
 	for seed := range uint64(12) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
@@ -216,6 +242,8 @@ func TestKeptWaitingWindowsAnswerAsIfSummedAfresh(t *testing.T) {
 				for range dice.IntN(3) {
 					from := episodes[dice.IntN(2)] + dice.Int64N(500)
 					l.check(t, clock.Span{From: from, To: from + 4000})
+					l.checkSum(t, clock.Span{From: from, To: from + 4000})
+					l.checkSum(t, clock.Span{From: from - 120_000, To: from + 30_000})
 				}
 			}
 		})

@@ -6,34 +6,33 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"example.com/freezeframe/internal/lane/clock"
-	"example.com/freezeframe/internal/lane/ledger"
 )
 
-// WaitingSum is a hash of the waiting reports that end in a span, and of their placements. It does not depend on the seats, which copies need not share.
+// WaitingSum is a hash of the placements of the waiting reports that end in a span. It does not depend on the seats, which copies need not share.
+// It counts as a read.
 func (l *Lane) WaitingSum(ends clock.Span) (sum uint64) {
-	if l.waiting == 0 {
-		return 0
-	}
-	var encoded []byte
-	for seat := range l.sessions {
-		if l.isSteady(seat) {
-			continue
+	l.eachWaitingPage(ends, func(p *waitingPage) {
+		if p.set.Ends.Intersect(ends) == p.set.Ends {
+			sum += p.placements
+			return
 		}
-		s := &l.sessions[seat]
-		for i := range s.loose.waiting() {
-			if one := &s.loose.Waiting[i]; ends.Contains(one.At.End) {
-				encoded = encoded[:0]
-				for _, n := range [...]int64{int64(s.slot), one.Seq, one.At.End, int64(one.At.Err)} {
-					encoded = binary.AppendVarint(encoded, n)
-				}
-				sum += xxhash.Sum64(encoded)
-			}
+		for slot, reports := range p.summed {
+			sum += sumOfPlacements(slot, reports, ends)
 		}
-	}
+	})
 	return sum
 }
 
-// isSteady reports that a seat's session has no waiting reports, without a wait for its memory.
-func (l *Lane) isSteady(seat int) bool {
-	return !l.irregular[seat] && l.frontiers[seat] != ledger.Settled
+func sumOfPlacements(slot uint32, reports []Saved, ends clock.Span) (sum uint64) {
+	var memory [3 * binary.MaxVarintLen64]byte
+	for i := range reports {
+		if at := reports[i].At; ends.Contains(at.End) {
+			encoded := memory[:0]
+			for _, n := range [...]int64{int64(slot), at.End, int64(at.Err)} {
+				encoded = binary.AppendVarint(encoded, n)
+			}
+			sum += xxhash.Sum64(encoded)
+		}
+	}
+	return sum
 }

@@ -142,7 +142,7 @@ func (r *Router) Notes(ctx context.Context, room, prefix string) ([]Note, error)
 }
 
 func (r *Router) notesFrom(ctx context.Context, home uint32, floor uint64, room, prefix string) ([]Note, error) {
-	return readCopies[[]Note](ctx, r, home, notesMethod, func(after uint64) any {
+	return readCopies[[]Note](ctx, r, home, notesMethod, (*quorumRead).ownFirst, func(after uint64) any {
 		return notesRequest{Shard: home, After: multiraft.AtLeast(after, floor), Room: room, Prefix: prefix}
 	})
 }

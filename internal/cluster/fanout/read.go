@@ -16,15 +16,15 @@ type shardRequest[Q any] struct {
 
 // readShard puts a question to a shard. The answer includes all that was acknowledged before.
 func readShard[Reply, Q any](ctx context.Context, r *Router, shard uint32, method string, question Q) (Reply, error) {
-	return readCopies[Reply](ctx, r, shard, method, func(after uint64) any { return shardRequest[Q]{shard, after, question} })
+	return readCopies[Reply](ctx, r, shard, method, (*quorumRead).order, func(after uint64) any { return shardRequest[Q]{shard, after, question} })
 }
 
-// readCopies tries a shard's copies, quickest first, with the request for the log index that the answer must include.
-func readCopies[Reply any](ctx context.Context, r *Router, shard uint32, method string, request func(after uint64) any) (none Reply, _ error) {
+// readCopies tries a shard's copies in some order, with the request for the log index that the answer must include.
+func readCopies[Reply any](ctx context.Context, r *Router, shard uint32, method string, order ordering, request func(after uint64) any) (none Reply, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	quorum := r.readQuorum(ctx, []uint32{shard})
-	s := spread[uint32, Reply]{router: r, order: quorum.order(), need: quorum.need}
+	s := spread[uint32, Reply]{router: r, order: order(quorum), need: quorum.need}
 	s.call = func(ctx context.Context, addr string, _ []uint32) (*Reply, error) {
 		return rpc.Ask[Reply](ctx, r.peers, addr, method, r.address(request(quorum.index(shard))))
 	}

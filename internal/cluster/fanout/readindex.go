@@ -18,6 +18,8 @@ type quorumRead struct {
 	// These are by shard.
 	tallies map[uint32]*tally
 	usual   map[uint32]string
+	// soleJudges are those of the room whose rounds it plans, if any.
+	soleJudges []string
 }
 
 type reply struct {
@@ -141,6 +143,9 @@ func readIndex(replies []reply) uint64 {
 	index, _ := multiraft.ReadIndex(known)
 	return index
 }
+
+// ordering is order or ownFirst.
+type ordering = func(*quorumRead) map[uint32][]string
 
 // order returns each shard's copies in the order in which to ask them.
 func (p *quorumRead) order() map[uint32][]string {

@@ -102,9 +102,8 @@ type batch struct {
 // ask has a round answered together with others. It returns neither an answer nor an error if the round must go alone.
 func (b *batches) ask(ctx context.Context, r *round) (*heard, error) {
 	room := &r.request.Room
-	q := r.request.Questions[0]
-	goesAlone := r.request.ForErasure || r.request.apart() || q.FindsInPanel() || r.request.Only != nil
-	if goesAlone || !batched(room) || r.request.From != 0 {
+	// Within the process a batch saves no call, and only a huge room has so many lanes that the visits count.
+	if !r.request.batchable() || !huge(room) && r.staysHere() {
 		return nil, nil
 	}
 	needs := r.needs(r.request.Shards)
@@ -130,6 +129,12 @@ func (b *batches) ask(ctx context.Context, r *round) (*heard, error) {
 }
 
 func batched(room *command.Room) bool { return room.Lanes-room.Retired >= batchedFrom }
+
+// batchable reports whether a request's one question is a usual one to all of a large room's lanes.
+func (r *askRequest) batchable() bool {
+	toAllLanes := r.From == 0 && r.Only == nil && !r.Questions[0].FindsInPanel()
+	return batched(&r.Room) && toAllLanes && !r.ForErasure && !r.apart()
+}
 
 // join returns a round's batch and its place there, or nil if it does not fit the next one.
 func (b *batches) join(key lineKey, r *round, needs []shardRef) (_ *batch, place int) {

@@ -29,11 +29,15 @@ type shardReply[Reply any] struct {
 // scatter puts a question to every shard, with one request for each node that it takes. An answer includes all
 // that was acknowledged before the call. The channel gives one reply for each shard, at the latest when ctx ends.
 func scatter[Reply, Q any](ctx context.Context, r *Router, shards int, method string, question Q) <-chan shardReply[Reply] {
-	return scatterTo[Reply](ctx, r, firstShards(shards), method, question)
+	return scatterIn[Reply](ctx, r, (*quorumRead).order, firstShards(shards), method, question)
 }
 
-// scatterTo is scatter for some shards.
-func scatterTo[Reply, Q any](ctx context.Context, r *Router, all []uint32, method string, question Q) <-chan shardReply[Reply] {
+// scatterTo is scatter for a small question on one room's shards, which this node's own copies answer if they can.
+func scatterTo[Reply, Q any](ctx context.Context, r *Router, shards []uint32, method string, question Q) <-chan shardReply[Reply] {
+	return scatterIn[Reply](ctx, r, (*quorumRead).ownFirst, shards, method, question)
+}
+
+func scatterIn[Reply, Q any](ctx context.Context, r *Router, order ordering, all []uint32, method string, question Q) <-chan shardReply[Reply] {
 	replies := make(chan shardReply[Reply], len(all))
 	quorum := r.readQuorum(ctx, all)
 	// A shard's first answer is passed on at once, so that one that is out of reach holds up none that shares its nodes.
@@ -41,7 +45,7 @@ func scatterTo[Reply, Q any](ctx context.Context, r *Router, all []uint32, metho
 	for _, shard := range all {
 		answered[shard] = new(sync.Once)
 	}
-	s := spread[uint32, struct{}]{router: r, order: quorum.order(), need: quorum.need, merge: func(_, _ *struct{}) {}, loyal: readsAllRooms(question)}
+	s := spread[uint32, struct{}]{router: r, order: order(quorum), need: quorum.need, merge: func(_, _ *struct{}) {}, loyal: readsAllRooms(question)}
 	s.call = func(ctx context.Context, addr string, shards []uint32) (*struct{}, error) {
 		request := scatterRequest[Q]{Question: question, After: s.needs(shards)}
 		got, err := rpc.Ask[map[uint32]*Reply](ctx, r.peers, addr, method, r.address(request))
