@@ -13,7 +13,6 @@ import (
 
 // Any gateway can hear any ticket, but two kinds are better heard by a node that holds the room's home shard, its judge.
 // Those on a large room then meet at a few processes, where their rounds share batches, however many gateways take them.
-// If a node has all of the room, they meet at that one: see soleJudges.
 // And one whose gateway is far from every copy makes one long round trip, in place of one for each round.
 //
 // A judge is only a short cut. If it fails or falls silent, the gateway hears the ticket itself.
@@ -26,8 +25,6 @@ const (
 	silentShare = 7
 	// passOverFor is how long a judge that has failed or been silent gets no tickets, unless it answers one after all.
 	passOverFor = 2 * time.Second
-	// A sole judge that has so many of one gateway's tickets has more than its cores can work on. The others then hear some, and ask it only their probes.
-	soleJudgeTakes = 16
 )
 
 // Hearing judges one ticket. The ticket and its answer are bytes of the caller's own format.
@@ -54,12 +51,6 @@ func (r *Router) JudgeFor(room string) string {
 	if !batched(&info) && r.peers.Farthest() == 0 {
 		return ""
 	}
-	if sole := r.judges.firstOf(r.unsuspected(r.soleJudges(room, &info))); sole != "" {
-		if sole == r.judges.self {
-			return ""
-		}
-		return sole
-	}
 	near := r.cluster.Quick(r.peers.Nearest(r.inWholeRegions(room, &info)))
 	if huge(&info) && r.peers.Farthest() == 0 {
 		m, _ := r.cluster.Map()
@@ -71,17 +62,6 @@ func (r *Router) JudgeFor(room string) string {
 		return ""
 	}
 	return r.judges.choose(near)
-}
-
-// unsuspected leaves out the nodes that have stopped answering this process.
-func (r *Router) unsuspected(addrs []string) []string {
-	if len(addrs) == 0 {
-		return nil
-	}
-	for _, away := range r.cluster.Suspects() {
-		addrs = slices.DeleteFunc(addrs, func(addr string) bool { return addr == away.Addr })
-	}
-	return addrs
 }
 
 // Forward has a judge hear a ticket before the deadline of ctx. If the judge does not, it hears the ticket here.
@@ -114,10 +94,6 @@ type judgeState struct {
 	answered, failed time.Time
 }
 
-func (s judgeState) passedOver() bool {
-	return time.Since(s.failed) <= passOverFor && !s.answered.After(s.failed)
-}
-
 func (j *judges) edit(addr string, change func(*judgeState)) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
@@ -135,22 +111,12 @@ func (j *judges) choose(addrs []string) (chosen string) {
 	defer j.mu.Unlock()
 	for _, i := range rand.Perm(len(addrs)) {
 		state := j.nodes[addrs[i]]
-		if !state.passedOver() && (chosen == "" || state.pending < j.nodes[chosen].pending) {
+		usable := time.Since(state.failed) > passOverFor || state.answered.After(state.failed)
+		if usable && (chosen == "" || state.pending < j.nodes[chosen].pending) {
 			chosen = addrs[i]
 		}
 	}
 	return chosen
-}
-
-// firstOf returns the first of some sole judges that is not passed over, or nothing if that one has its fill of this gateway's tickets.
-func (j *judges) firstOf(ranked []string) string {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	first := slices.IndexFunc(ranked, func(addr string) bool { return !j.nodes[addr].passedOver() })
-	if first < 0 || j.nodes[ranked[first]].pending >= soleJudgeTakes {
-		return ""
-	}
-	return ranked[first]
 }
 
 func (j *judges) silentFor(addr string) time.Duration {

@@ -18,8 +18,6 @@ type quorumRead struct {
 	// These are by shard.
 	tallies map[uint32]*tally
 	usual   map[uint32]string
-	// soleJudges are those of the room whose rounds it plans, if any.
-	soleJudges []string
 }
 
 type reply struct {

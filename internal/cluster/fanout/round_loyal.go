@@ -15,7 +15,7 @@ import (
 // that node the slow one in turn, until every copy does the work of all three.
 //
 // So a crowd's rounds on all lanes are loyal. They leave a usual copy only if it has failed, is silent or is far behind.
-// That copy is the one at the room's sole judge. If it has none, then within one region it is the leader, which must make the windows anyway as it seals.
+// Within one region that copy is the leader, which must make the windows anyway as it seals.
 
 const (
 	hugeFrom = 32 // lanes
@@ -74,35 +74,26 @@ func (p *quorumRead) orderFor(ctx context.Context, kind roundKind) map[uint32][]
 	switch kind {
 	case loyalRound:
 		if p.router.Distance() == 0 {
-			p.usual = p.usualInOneRegion()
+			p.usual = p.leaders()
 		}
 		return p.loyalOrder(ctx)
 	case lightRound:
-		self := p.router.judges.self
-		if !slices.Contains(p.soleJudges, self) {
-			return p.ownFirst()
-		}
-		// The sole judge is busier than the others throughout a storm. That is no reason to pay for a call, as the probes wait for it anyway.
-		p.soleJudges = promote(p.soleJudges, self)
-		p.usual = p.usualInOneRegion()
-		return p.loyalOrder(ctx)
+		return p.ownFirst()
 	default:
 		p.awaitUsual()
 		return p.order()
 	}
 }
 
-// usualInOneRegion returns for each shard the sole judge, or else the copy that leads it, as far as this process knows.
-func (p *quorumRead) usualInOneRegion() map[uint32]string {
-	usual := make(map[uint32]string, len(p.tallies))
+// leaders returns the copy of each shard that leads it, as far as this process knows.
+func (p *quorumRead) leaders() map[uint32]string {
+	leaders := make(map[uint32]string, len(p.tallies))
 	for shard, t := range p.tallies {
-		if len(p.soleJudges) > 0 {
-			usual[shard] = p.soleJudges[0]
-		} else if len(t.copies) > 0 {
-			usual[shard] = t.copies[0]
+		if len(t.copies) > 0 {
+			leaders[shard] = t.copies[0]
 		}
 	}
-	return usual
+	return leaders
 }
 
 // loyalOrder is order for a crowd. Which copy stands in for another does not depend on who answered first, so all processes agree.
@@ -139,10 +130,6 @@ func (p *quorumRead) loyalOrder(ctx context.Context) map[uint32][]string {
 			return slices.Contains(near, addr) && (!stalled(addr) || !slices.ContainsFunc(near, quick))
 		}
 		able[shard] = p.router.health.notFarBehind(shard, p.replies(shard), eligible)
-		// The next sole judge stands in, as it is the one that gets the tickets.
-		if next := slices.IndexFunc(p.soleJudges, func(addr string) bool { return slices.Contains(able[shard], addr) }); next >= 0 {
-			able[shard] = []string{p.soleJudges[next]}
-		}
 	}
 	maps.DeleteFunc(able, func(_ uint32, addrs []string) bool { return len(addrs) == 0 })
 	order := make(map[uint32][]string, len(p.tallies))
@@ -150,11 +137,7 @@ func (p *quorumRead) loyalOrder(ctx context.Context) map[uint32][]string {
 		order = p.order()
 	}
 	for shard, first := range choose(p.usualCopies(), able) {
-		copies := p.tallies[shard].copies
-		for _, judge := range slices.Backward(p.soleJudges) {
-			copies = promote(copies, judge)
-		}
-		order[shard] = promote(copies, first)
+		order[shard] = promote(p.tallies[shard].copies, first)
 	}
 	return order
 }
