@@ -827,3 +827,4 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [A machine's stalls failed two browser scenes](browser-scenes-on-a-stalled-machine.md).
 - [The upgrade's tests began to fail at a certain hour](fixture-tokens-expired.md).
 - [A test of memory failed one run in six](first-question-pays.md).
+- [A restore in a test found another test on its old port](freed-port-answers-a-restore.md).

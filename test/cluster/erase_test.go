@@ -135,7 +135,7 @@ func TestErasuresAreRepeatedAfterARestore(t *testing.T) {
 	check(t, c.patiently(func() error { return c.EraseRoom(ctx, gone.id) }))
 	check(t, c.patiently(func() error { return c.EraseRoom(ctx, "later") }))
 	check(t, refusedAs(apierr.UnknownParticipant, c.patiently(func() error { return c.ErasePerson(ctx, "Anna Kowalska") })))
-	c.Stop()
+	c.halt()
 	for node := range 2 {
 		if log, err := os.ReadFile(c.auditLog(node)); err != nil || strings.Contains(string(log), "Kowalska") {
 			t.Errorf("node %d has logged %s, %v", node, log, err)
@@ -161,7 +161,7 @@ func TestErasuresAreRepeatedAfterARestore(t *testing.T) {
 	next := filepath.Join(t.TempDir(), "next.zip")
 	mustRun(t, "backup", next, "--data", restored.Dir)
 	check(t, refusedAs(apierr.UnknownRoom, restored.patiently(func() error { return restored.EraseRoom(ctx, "unknown") })))
-	restored.Stop()
+	restored.halt()
 	again := restoredWith(t, next, c.auditLog(0), c.auditLog(1), restored.auditLog(0))
 	for _, r := range rooms {
 		r.cluster = again
@@ -169,7 +169,7 @@ func TestErasuresAreRepeatedAfterARestore(t *testing.T) {
 			t.Errorf("after a second restore, room %s has: %s", r.id, text)
 		}
 	}
-	again.Stop()
+	again.halt()
 
 	// The restored cluster's log will do for the first backup too.
 	expectErased(restoredWith(t, file, restored.auditLog(0)))
@@ -189,7 +189,7 @@ func TestAnErasureOutlastsTheLogOfTheNodeThatServedIt(t *testing.T) {
 			return nil
 		})
 	}
-	c.Stop()
+	c.halt()
 	check(t, os.Remove(c.auditLog(0)))
 	for node := range c.Nodes {
 		check(t, os.RemoveAll(c.Nodes[node].Dir))

@@ -94,6 +94,13 @@ func (c *cluster) at(url string) *apiclient.Client {
 	return apiclient.New(config)
 }
 
+// halt ends every process but keeps the ports, so that no other test comes to listen where a restore or a restart looks for the cluster.
+func (c *cluster) halt() {
+	for i := len(c.Nodes) + len(c.Edges) - 1; i >= 0; i-- {
+		c.Terminate(i)
+	}
+}
+
 func (c *cluster) restart(processes ...int) {
 	c.t.Helper()
 	for _, i := range processes {

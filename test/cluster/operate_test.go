@@ -93,7 +93,7 @@ func TestBackupRestoreAndErase(t *testing.T) {
 	}
 	mustRun(t, "erase", "room", r.id, "--url", c.Nodes[2].URL, "--keys", filepath.Join(c.Dir, "keys.json"))
 	check(t, refusedAs(apierr.UnknownRoom, errorOf(c.Export(context.Background(), r.id, clock.Always))))
-	c.Stop()
+	c.halt()
 
 	r.cluster = resume(t, launch.Config{Binary: binary(), Dir: t.TempDir(), Nodes: 1, Restore: apiclient.Restore{Backup: backup}})
 	if restored := r.final(); restored.Digest != final.Digest || len(r.saved()) != 5*roomSeconds {

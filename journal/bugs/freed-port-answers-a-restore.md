@@ -1,0 +1,12 @@
+# A restore in a test found another test on its old port
+
+**Found by** the tests of real processes, which ran in a loop beside other work.
+
+**How it showed.** `TestErasuresAreRepeatedAfterARestore` failed once: `init` could not tell whether the backup's cluster still ran, as no answer came from its one node.
+
+**Cause.** The test had stopped that cluster, which frees its ports, and the system hands those to whoever asks next. Only a refused connection shows that a node has stopped, so `init` rightly asked.
+Which process held the port was not recorded, so this is inferred from the one other outcome that a probe on loopback can have within a second.
+
+**Fix.** Tests that restore or restart a stopped cluster now end its processes and keep its ports reserved, which refuses connections. The product is unchanged, and so is all that the tests assert.
+
+**Test.** None shows the coincidence itself.
