@@ -24,5 +24,5 @@ I first sifted for every repeat. Releases before 4.0.0 spared a session that was
 
 ## What is left
 
-In a lane with reports of both meetings, the erased one's rows stay on disk and in the archive until they expire or the room is erased. They have no session, but they name tracks and their senders' ids.
-If one block has both meetings, or the erased rows were not yet sealed, its windows still count them on the room's pages: `TestAMeetingThatIsSiftedOutOfABlockWithALaterOneIsCountedNowhere`. So does the lane's count of late reports.
+In a lane with reports of both meetings, the erased one's rows stay on disk and in the archive until they expire or the room is erased. They have no session, but they name tracks and their senders' ids: `TestTheReportsOfAMeetingThatIsSiftedOutBesideLaterOnesLeaveTheDisk`.
+If one block has both meetings, or the erased rows were not yet sealed, its windows still count them on the room's pages: `TestAMeetingThatIsSiftedOutOfABlockWithALaterOneIsCountedNowhere`. So does the lane's count of late reports. Each era begins with a seal, so that takes an erased client which goes on reporting after the vouch, or a newcomer who reports before that seal.

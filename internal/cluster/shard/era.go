@@ -108,6 +108,8 @@ func (s *Shard) beginEra() {
 	s.counters.LostIDs.SkipDue = true
 	s.publishSettings()
 	s.oweEveryOwner()
+	// A meeting whose erasure was lost can be sifted out whole only if it shares no block with a later one.
+	s.sealer.wanted.Store(true)
 }
 
 // noteFirstEra is for the entry that raises the shard to erasFrom. That follows at once on a vouch which has taken the shard back

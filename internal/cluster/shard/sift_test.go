@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/go-json-experiment/json"
@@ -119,6 +120,27 @@ func TestARoomThatIsSiftedShowsWhatOneThatWasErasedInTimeDoes(t *testing.T) {
 		expectSamePages(t, fmt.Sprint("after a restart, in lanes of ", laneSize), sifted.pagesOf(t, earlier, later), erased.pagesOf(t, earlier, later))
 		erased.close()
 		sifted.close()
+	}
+}
+
+func TestNoSessionOfAMeetingThatIsSiftedBeforeItsSealIsShown(t *testing.T) {
+	t.Parallel()
+	for _, laneSize := range []int{3, 100} {
+		r := newRig(2, laneSize, start, 20_000, 1<<32)
+		earlier, at, later := r.twoMeetings(false, false)
+		r.sift(at)
+		for range 2 {
+			for _, page := range r.pagesOf(t, earlier, later) {
+				if strings.Contains(page, `"s-`) || strings.Contains(page, `"participant":"u-`) || strings.Contains(page, `"participant":""`) {
+					t.Errorf("in lanes of %d, the room shows %.900s", laneSize, page)
+				}
+			}
+			r.sealNow()
+			for _, s := range r.shards {
+				r.restart(s)
+			}
+		}
+		r.close()
 	}
 }
 

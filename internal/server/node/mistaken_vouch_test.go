@@ -134,6 +134,56 @@ func TestAMeetingThatAFalseVouchRevivedGoesThoughALaterOneHasJoinedIt(t *testing
 	})
 }
 
+// siftWithReports repeats the lost erasure of a meeting whose report is sealed, and returns a track that only that report has.
+func (c *cluster) siftWithReports(laterReports bool) (track string) {
+	const session = "Sxqzvkwjp"
+	reportNow := func(s report.Session, track string) {
+		addresses := must(c.nodes[0].Router.Registrar.Register(c.ctx, "7731", []report.Session{s}))
+		now := time.Now().UnixMilli()
+		c.post(addresses, []batch{{0, []report.Report{{
+			T: now, Relay: "r", Clock: []report.Exchange{{Sent: now, Server: now, Received: now}},
+			Sent: []report.Sent{{Track: track, Kind: report.Audio, Packets: report.N(50)}},
+		}}}})
+	}
+	anna, track := annaIn(session), "Tqzvkxjwpf"
+	c.send("7731", anna)
+	reportNow(anna, track)
+	check(c.t, c.eraseAsOperator("7731", anna.Participant))
+	c.eventually("the report is sealed", func() bool { return !c.onDisk("Kowalska") && c.onDisk(track) })
+	at := c.listLostErasure("7731", func(at int64) []command.ErasedSession {
+		return []command.ErasedSession{tombstone.Describe("7731", &anna, at)}
+	}, nil)
+	next := report.Session{ID: "next", Participant: "u-next", JoinedAt: at + 1}
+	if c.send("7731", next); laterReports {
+		reportNow(next, "mic")
+	}
+	check(c.t, c.nodes[0].Eraser.Redo(c.ctx, new(erasure.Statements), true))
+	c.eventually("the session has left the disk", func() bool { return !c.onDisk(session) })
+	return track
+}
+
+func TestTheReportsOfAMeetingThatIsSiftedOutLeaveTheDisk(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1, node.Config{SealEvery: 200 * time.Millisecond})
+	track := c.siftWithReports(false)
+	c.eventually("the report has left the disk", func() bool { return !c.onDisk(track) })
+}
+
+// History erases by the lane. See journal/sifting-by-the-slot.md.
+func TestTheReportsOfAMeetingThatIsSiftedOutBesideLaterOnesLeaveTheDisk(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expect(t, "is still on the disk") {
+		return
+	}
+	c := start(t, 1, node.Config{SealEvery: 200 * time.Millisecond})
+	track := c.siftWithReports(true)
+	for range 10 { // one search can miss a file that is being moved
+		if c.onDisk(track) {
+			t.Fatal("the erased report is still on the disk")
+		}
+	}
+}
+
 func TestANodeThatAFalseVouchLeftOutRepeatsItsErasuresThoughItsLogIsAPipe(t *testing.T) {
 	t.Parallel()
 	c, bringBack := afterAFalseVouch(t)
