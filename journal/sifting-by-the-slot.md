@@ -14,7 +14,8 @@ A false vouch can undo an erasure, and nobody knows until the absent node return
 | drop the blocks before a time | A pack can take blocks of both meetings between the check and the command |
 | **leave the erased slots vacant** | Chosen. Expiry does the same, so exports, searches and tokens already know such slots |
 
-A lane then stops listing the blocks that were stored before the command and end before the later meeting's first report. Both bounds are needed, as a past meeting can be loaded afterwards. If the later meeting has no report in the lane, which holds for most lanes of a large room, the lane takes a new id in history and the old one is dropped. Votes, incidents, notes, the index of people and the room's directory are treated as in a whole erasure, up to that time.
+That stops the serving. For the bytes, each era begins with a seal, and a lane that is older than the vouch takes a new id in history with its first newcomer. The later meeting then has nothing under the earlier id, which the sifting drops, from the archive too. So it does with all ids if the later meeting has no report in the lane. Such a lane is read under two ids, which costs its questions one more listing, also after a true vouch.
+Failing both, a lane stops listing the blocks that were stored before the command and end before the later meeting's first report. Both bounds are needed, as a past meeting can be loaded afterwards. Votes, incidents, notes, the index of people and the room's directory are treated as in a whole erasure, up to that time.
 
 The test holds a sifted room's recording, verdicts and timelines to those of a room that was erased in time, in five layouts, and again after a restart.
 
@@ -24,5 +25,6 @@ I first sifted for every repeat. Releases before 4.0.0 spared a session that was
 
 ## What is left
 
-In a lane with reports of both meetings, the erased one's rows stay on disk and in the archive until they expire or the room is erased. They have no session, but they name tracks and their senders' ids: `TestTheReportsOfAMeetingThatIsSiftedOutBesideLaterOnesLeaveTheDisk`.
-If one block has both meetings, or the erased rows were not yet sealed, its windows still count them on the room's pages: `TestAMeetingThatIsSiftedOutOfABlockWithALaterOneIsCountedNowhere`. So does the lane's count of late reports. Each era begins with a seal, so that takes an erased client which goes on reporting after the vouch, or a newcomer who reports before that seal.
+The erased rows can come under the later meeting's id: if an earlier vouch has given the lane its second id, if an erased client goes on reporting after the vouch, or if a newcomer is registered before the era's seal.
+They then stay on disk and in the archive until they expire or the room is erased. They have no session, but they name tracks and their senders' ids: `TestTheReportsOfAMeetingThatIsSiftedOutOfALaneThatWasNotPartedLeaveTheDisk`.
+If one block has both meetings, its windows also count them on the room's pages: `TestAMeetingThatIsSiftedOutOfABlockWithALaterOneIsCountedNowhere`. A lane's count of late reports keeps the erased meeting's in any case.

@@ -10,4 +10,4 @@
 
 **Test.** `TestAMeetingThatAFalseVouchRevivedGoesThoughALaterOneHasJoinedIt`, `TestANewcomerKeepsNoErasedRoomThatALaterOnesLaneProves` and `TestARoomThatIsSiftedShowsWhatOneThatWasErasedInTimeDoes`.
 
-**Cost.** One comparison when a lane lists its blocks. The room's issued verdicts and links go, as with the erasure of a name.
+**Cost.** After any vouch, a lane that takes a newcomer is read under two ids. The room's issued verdicts and links go, as with the erasure of a name.

@@ -108,7 +108,7 @@ func (s *Shard) beginEra() {
 	s.counters.LostIDs.SkipDue = true
 	s.publishSettings()
 	s.oweEveryOwner()
-	// A meeting whose erasure was lost can be sifted out whole only if it shares no block with a later one.
+	// A meeting whose erasure was lost can leave history only if it is sealed before a later one joins it (sift.go).
 	s.sealer.wanted.Store(true)
 }
 

@@ -52,9 +52,11 @@ type head struct {
 	Lacking uint64 `cbor:",omitempty"`
 	// Sifted is a time before which the lane's votes are those of an erased meeting that was taken out of it. Shard.mu guards it.
 	Sifted int64 `cbor:",omitempty"`
-	// That meeting's blocks are SiftedBlocks, or else the lane has had a new id in history since, which is History.
+	// SiftedBlocks is what history may still have of that meeting.
 	SiftedBlocks *siftedBlocks `cbor:",omitempty"`
-	History      uint64        `cbor:",omitempty"`
+	// History is the id that the lane's new blocks have there, and Before that of its reports from before a vouch or a restore.
+	History, Before uint64  `cbor:",omitempty"`
+	Parted          parting `cbor:",omitzero"`
 
 	// The rest is set only after a restore by a release before 4.0.0. See restored_by_release3.go.
 
@@ -64,9 +66,8 @@ type head struct {
 	Rejoining bool `cbor:",omitempty"`
 	// Home is the room's, if this lane has taken the place of a restored one.
 	Home uint64 `cbor:",omitempty"`
-	// Before is the id in history of its reports from before the restore. Split is the shard's Splits when it last took any.
-	Before uint64 `cbor:",omitempty"`
-	Split  int    `cbor:",omitempty"`
+	// Split is the shard's Splits when it last took any reports.
+	Split int `cbor:",omitempty"`
 	// Spared has its earlier ids in history, of which the archive keeps a part for a thin backup.
 	Spared []uint64 `cbor:",omitempty"`
 }

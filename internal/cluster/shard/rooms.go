@@ -171,7 +171,9 @@ func (s *Shard) admit(h *held, session report.Session, now int64) command.Addres
 	slots := h.lane.Len()
 	slot, check := h.lane.Register(session, now)
 	s.addPostings(s.people.Admitted(h.id, h.lane, &session, slot, int(slot) >= slots, now))
-	if int(slot) < slots && !closing(session) {
+	if int(slot) >= slots {
+		s.partHistory(h, slot, now)
+	} else if !closing(session) {
 		h.lane.Renew(slot)
 	}
 	return command.Address{Shard: s.id, Lane: h.id, Slot: slot, Check: check}

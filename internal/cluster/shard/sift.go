@@ -13,8 +13,8 @@ import (
 // A false vouch can bring an erased meeting back, and a later one can join its lanes before anybody knows. The erasure is then
 // repeated by the session. The earlier meeting's slots are left vacant, as if they had expired, and its votes become anonymous marks.
 //
-// History and the archive erase by the lane. So a lane drops its blocks if the later meeting has no report in it, and otherwise
-// only stops listing those that cannot have one.
+// History and the archive erase by a lane's id. So a lane that a vouch has found in use takes a new id there with its first newcomer,
+// and can then drop the earlier one. Failing that, it only stops listing the blocks that cannot have a report of the later meeting.
 
 // siftedBlocks is those of a lane that were stored by a log index, and whose reports all end before a time.
 type siftedBlocks struct {
@@ -24,6 +24,37 @@ type siftedBlocks struct {
 
 func (s *siftedBlocks) has(b history.Block) bool {
 	return b.Index <= s.Index && b.Ends.To <= s.Until
+}
+
+// parting says that a lane had so many slots when it took a new id in history, in the era with this Latest.
+type parting struct {
+	Era   uint64
+	Slots int
+}
+
+// partHistory follows the registration of a new session, under the lane's lock. A lane is read under two ids at most.
+func (s *Shard) partHistory(h *held, slot uint32, now int64) {
+	era := &s.counters.Settings.Era
+	mayBeRevived := era.Latest != 0 && h.head.Created <= era.LostFrom && slot > 0
+	if mayBeRevived && h.head.Before == 0 && h.head.Parted.Era != era.Latest {
+		h.head.Before, h.head.History = h.head.historyID(h.id), s.nextLaneID(now)
+		h.head.Parted = parting{Era: era.Latest, Slots: int(slot)}
+	}
+}
+
+// dropSifted drops the ids in history under which only vacant slots have reports. It runs under the lock of a whole lane.
+func (s *Shard) dropSifted(h *held, kept clock.Span, now int64) {
+	firstKept := 0
+	for firstKept < h.lane.Len() && h.lane.Roster().Vacant(uint32(firstKept)) {
+		firstKept++
+	}
+	switch {
+	case kept.Empty():
+		s.changed.emptied = append(append(s.changed.emptied, h.id), h.otherHistories()...)
+		h.head.History, h.head.Before, h.head.Spared = s.nextLaneID(now), 0, nil
+	case h.head.Before != 0 && h.head.Parted.Era != 0 && h.head.Parted.Slots <= firstKept:
+		s.changed.emptied, h.head.Before = append(s.changed.emptied, h.head.Before), 0
+	}
 }
 
 // sift applies an Erase that Sifts. Its lane may be nil.
@@ -82,12 +113,13 @@ func (s *Shard) vacate(h *held, slots []uint32, erasedAt int64) error {
 	s.rooms.unnamed(h.head.Name)
 	// The seconds that both meetings have reported on stay the later one's.
 	until := max(erasedAt, min(reported.To+1000, now))
-	if kept := reportedIn(h.lane); !kept.Empty() {
+	kept := reportedIn(h.lane)
+	if !kept.Empty() {
 		until = min(until, kept.From)
 		h.head.SiftedBlocks = &siftedBlocks{Index: s.Begun(), Until: kept.From}
-	} else if !reported.Empty() {
-		s.changed.emptied = append(append(s.changed.emptied, h.id), h.otherHistories()...)
-		h.head.History, h.head.Before, h.head.Spared = s.nextLaneID(now), 0, nil
+	}
+	if !reported.Empty() {
+		s.dropSifted(h, kept, now)
 	}
 	h.mu.Unlock()
 	s.purgeSoon()

@@ -123,6 +123,43 @@ func TestARoomThatIsSiftedShowsWhatOneThatWasErasedInTimeDoes(t *testing.T) {
 	}
 }
 
+// Nothing is sealed before the vouch, and the meetings share each lane that has room.
+func TestAMeetingThatAVouchRevivedLeavesHistoryAndALaterOneStays(t *testing.T) {
+	t.Parallel()
+	for _, laneSize := range []int{1, 3, 100} {
+		r := newRig(2, laneSize, start, 20_000, 1<<32)
+		earlier := r.enter("room", r.now, false, true, true, false)
+		r.runTo(r.now + pastSeconds*1000)
+		r.deliver(earlier, 0, pastSeconds, nil)
+		at, before := r.now+1, r.lines("room")
+		for _, s := range r.shards {
+			r.rollBack(s, len(s.log), nil)
+		}
+		r.runTo(r.now + 1000)
+		for _, s := range r.shards {
+			s.WaitForSeal()
+			r.reclaim(t, s, r.shards...)
+		}
+		r.meet("room", "later-", 10, "ben", "cleo", "dan")
+		r.sealNow()
+		both := r.pagesOf(t)
+		later := slices.DeleteFunc(slices.Clone(both), func(line string) bool { return slices.Contains(before, line) })
+		if len(later) != 33 || len(both) != len(before)+33 {
+			t.Fatalf("in lanes of %d, the vouch has left %d of %d lines, beside %d later ones", laneSize, len(both)-len(later), len(before), len(later))
+		}
+		r.sift(at)
+		r.sealNow()
+		for _, token := range earlier.at {
+			r.restart(r.shards[token.Shard])
+			if blocks := must(r.shards[token.Shard].BlocksUnder(token.Lane)); blocks > 0 {
+				t.Errorf("in lanes of %d, history has %d blocks of the erased meeting", laneSize, blocks)
+			}
+		}
+		expectSamePages(t, fmt.Sprint("in lanes of ", laneSize), r.pagesOf(t), later)
+		r.close()
+	}
+}
+
 func TestNoSessionOfAMeetingThatIsSiftedBeforeItsSealIsShown(t *testing.T) {
 	t.Parallel()
 	for _, laneSize := range []int{3, 100} {

@@ -1,5 +1,7 @@
 package shard
 
+import "example.com/freezeframe/internal/lane/clock"
+
 // WaitForSeal returns once no checkpoint is being written. Only the goroutine that applies the log may call it.
 func (s *Shard) WaitForSeal() { s.sealer.running.Wait() }
 
@@ -18,4 +20,10 @@ func (s *Shard) UnsealedBytes() (bytes int) {
 		bytes += h.lane.Open().Bytes()
 	}
 	return bytes
+}
+
+// BlocksUnder counts what history has under an id.
+func (s *Shard) BlocksUnder(id uint64) (int, error) {
+	blocks, err := s.store.AllBlocks(id, clock.Always)
+	return len(blocks), err
 }

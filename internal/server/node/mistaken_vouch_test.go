@@ -169,8 +169,8 @@ func TestTheReportsOfAMeetingThatIsSiftedOutLeaveTheDisk(t *testing.T) {
 	c.eventually("the report has left the disk", func() bool { return !c.onDisk(track) })
 }
 
-// History erases by the lane. See journal/sifting-by-the-slot.md.
-func TestTheReportsOfAMeetingThatIsSiftedOutBesideLaterOnesLeaveTheDisk(t *testing.T) {
+// The lane has had no new id in history, as if an earlier vouch had given it its second. See journal/sifting-by-the-slot.md.
+func TestTheReportsOfAMeetingThatIsSiftedOutOfALaneThatWasNotPartedLeaveTheDisk(t *testing.T) {
 	t.Parallel()
 	if knownbug.Expect(t, "is still on the disk") {
 		return
