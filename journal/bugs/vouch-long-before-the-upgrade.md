@@ -10,4 +10,4 @@
 
 **Test.** `TestAVouchLongBeforeTheUpgradeIsMendedWithIt`, with a home that was kept, lost and made anew.
 
-**Cost.** Such a shard is held for a round of calls as the upgrade completes. A session that 5.0.0 gave a second place meanwhile is then listed in both. A lane whose number its room has given out again on another shard, or whose room was made anew and has further lanes of its own, is still given up.
+**Cost.** Such a shard is held for a round of calls as the upgrade completes. A session that 5.0.0 gave a second place meanwhile is then listed in both. A lane whose number its room has given out again on another shard, or whose room was made anew and has further lanes of its own, is still given up: `TestAVouchLongBeforeTheUpgradeIsMendedThoughItsRoomHasFilledAnew`.

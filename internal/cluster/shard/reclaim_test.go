@@ -343,38 +343,54 @@ func TestAHomeThatWasMadeAnewWhileAShardWasUnheardTakesItsLanesBack(t *testing.T
 	}
 }
 
-// Release 5.0.0 went on for an hour after the vouch, and gave the lost home's id to another room. A guest's reports got 200 meanwhile.
+// mendedAnHourLater has release 5.0.0 go on after a vouch, and give the lost home's id to another room. The room's home is kept or lost,
+// and then gets some sessions anew. It returns the recording after the upgrade, which must have the report of a guest in a further lane.
+func mendedAnHourLater(t *testing.T, keepsHome bool, anew ...string) (recorded string) {
+	r := newRigAt(placement.VersionOfRelease5, 2, 1, start, 20_000, 1<<32)
+	defer r.close()
+	home, host, guest := r.shardOf("room", 0), report.Session{ID: "host", Participant: "u", JoinedAt: r.now}, report.Session{ID: "guest", Participant: "u"}
+	entries := len(home.log)
+	r.seat(host)
+	if keepsHome {
+		entries = len(home.log)
+	}
+	token := r.seat(guest)
+	r.rollBack(home, entries, nil)
+	home.NextEntry(uint64(entries+1), uint64(r.now/1000-time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC).Unix()))
+	r.runTo(r.now + 5000)
+	home.do(command.KindAssign, &command.Assign{Room: "other", Sessions: []report.Session{host}, Now: r.now})
+	for _, host.ID = range anew {
+		r.seat(host)
+	}
+	r.send(token, spoken(r.now-1000, 0, false, 0))
+	r.now += 3_600_000
+	r.runTo(r.now + 1000)
+	if r.raiseTo(placement.VersionOfRelease6); home.Era().Reclaiming {
+		r.reclaim(t, home, r.shards...)
+	}
+	recorded = strings.Join(r.lines("room"), "")
+	if !strings.Contains(recorded, `"seq":0`) || r.seat(guest) != token {
+		t.Errorf("the guest is not in the room, which has %s", recorded)
+	}
+	return recorded
+}
+
 func TestAVouchLongBeforeTheUpgradeIsMendedWithIt(t *testing.T) {
 	t.Parallel()
-	for _, homeIs := range []string{"kept", "lost", "made anew"} {
-		r := newRigAt(placement.VersionOfRelease5, 2, 1, start, 20_000, 1<<32)
-		home, host, guest := r.shardOf("room", 0), report.Session{ID: "host", Participant: "u", JoinedAt: r.now}, report.Session{ID: "guest", Participant: "u"}
-		entries := len(home.log)
-		r.seat(host)
-		if homeIs == "kept" {
-			entries = len(home.log)
+	mendedAnHourLater(t, false)
+	for _, recorded := range []string{mendedAnHourLater(t, true), mendedAnHourLater(t, false, "host")} {
+		if !strings.Contains(recorded, `"host"`) {
+			t.Errorf("the host is not in the room, which has %s", recorded)
 		}
-		token := r.seat(guest)
-		r.rollBack(home, entries, nil)
-		home.NextEntry(uint64(entries+1), uint64(r.now/1000-time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC).Unix()))
-		r.runTo(r.now + 5000)
-		home.do(command.KindAssign, &command.Assign{Room: "other", Sessions: []report.Session{host}, Now: r.now})
-		if homeIs == "made anew" {
-			r.seat(host)
-		}
-		r.send(token, spoken(r.now-1000, 0, false, 0))
-		r.now += 3_600_000
-		r.runTo(r.now + 1000)
-		r.raiseTo(placement.VersionOfRelease6)
-		if home.Era().Reclaiming {
-			r.reclaim(t, home, r.shards...)
-		}
-		recorded := strings.Join(r.lines("room"), "")
-		if !strings.Contains(recorded, `"seq":0`) || homeIs != "lost" && !strings.Contains(recorded, `"host"`) || r.seat(guest) != token {
-			t.Errorf("a room whose home was %s has %s", homeIs, recorded)
-		}
-		r.close()
 	}
+}
+
+// A room has one id in its further lanes' names, and this one has lanes under two.
+func TestAVouchLongBeforeTheUpgradeIsMendedThoughItsRoomHasFilledAnew(t *testing.T) {
+	if knownbug.Expect(t, "the guest is not in the room") {
+		return
+	}
+	mendedAnHourLater(t, false, "host", "newcomer")
 }
 
 // The lost entries had erased the room, and made another of its id. A newcomer joins the erased one while the later one's lane is unheard.
