@@ -50,6 +50,13 @@ type head struct {
 	Regained *regained `cbor:",omitempty"`
 	// Lacking is the Era.Latest in which a home learned that it has lost some of its room.
 	Lacking uint64 `cbor:",omitempty"`
+	// Sifted is a time before which the lane's votes are those of an erased meeting that was taken out of it. Shard.mu guards it.
+	Sifted int64 `cbor:",omitempty"`
+	// SiftedBlocks is what history may still have of that meeting.
+	SiftedBlocks *siftedBlocks `cbor:",omitempty"`
+	// History is the id that the lane's new blocks have there, and Before that of its reports from before a vouch or a restore.
+	History, Before uint64  `cbor:",omitempty"`
+	Parted          parting `cbor:",omitzero"`
 
 	// The rest is set only after a restore by a release before 4.0.0. See restored_by_release3.go.
 
@@ -59,12 +66,8 @@ type head struct {
 	Rejoining bool `cbor:",omitempty"`
 	// Home is the room's, if this lane has taken the place of a restored one.
 	Home uint64 `cbor:",omitempty"`
-	// Sifted is the time of the latest erasure whose reports were taken out of the lane. Its votes before then are an erased room's.
-	Sifted int64 `cbor:",omitempty"`
-	// History is the id that its new blocks have in history, and Before is that of its reports from before the restore.
-	// Split is the shard's Splits when it last took any.
-	History, Before uint64 `cbor:",omitempty"`
-	Split           int    `cbor:",omitempty"`
+	// Split is the shard's Splits when it last took any reports.
+	Split int `cbor:",omitempty"`
 	// Spared has its earlier ids in history, of which the archive keeps a part for a thin backup.
 	Spared []uint64 `cbor:",omitempty"`
 }

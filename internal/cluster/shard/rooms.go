@@ -46,7 +46,7 @@ func (s *Shard) assign(c *command.Assign) (command.Result, error) {
 		if why := s.beforeKept(nil, c.Sessions); why != nil {
 			return command.Result{Refusal: why}, nil
 		}
-		if s.awaitsUnheard(nil, c.Sessions) {
+		if s.awaitsUnheard(nil, c.Sessions, now) {
 			return s.refuseForNow(errUnheard)
 		}
 		home, err = s.create(name, 0, now, nil)
@@ -72,7 +72,7 @@ func (s *Shard) assign(c *command.Assign) (command.Result, error) {
 	if why := cmp.Or(s.conflict(home, c.Sessions), s.cannotTake(a, c.Sessions), s.beforeKept(a, c.Sessions)); why != nil {
 		return command.Result{Refusal: why}, nil
 	}
-	if s.awaitsUnheard(a, c.Sessions) {
+	if s.awaitsUnheard(a, c.Sessions, now) {
 		return s.refuseForNow(errUnheard)
 	}
 	s.noteResumed(now)
@@ -171,7 +171,9 @@ func (s *Shard) admit(h *held, session report.Session, now int64) command.Addres
 	slots := h.lane.Len()
 	slot, check := h.lane.Register(session, now)
 	s.addPostings(s.people.Admitted(h.id, h.lane, &session, slot, int(slot) >= slots, now))
-	if int(slot) < slots && !closing(session) {
+	if int(slot) >= slots {
+		s.partHistory(h, slot, now)
+	} else if !closing(session) {
 		h.lane.Renew(slot)
 	}
 	return command.Address{Shard: s.id, Lane: h.id, Slot: slot, Check: check}
