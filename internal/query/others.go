@@ -183,20 +183,24 @@ func (o *others) totalsFor(accused relayvote.Want, rest beside) changedVotes {
 	if o.gap != nil {
 		return totals // The relay's rooms that are out of reach would pass for strangers.
 	}
-	rooms, ofItsRooms := changesIn(o.allRoomsOn(accused)), relayvote.WithoutStrangers
+	ofItsRooms := relayvote.WithoutStrangers
 	if o.mayBeBehind() {
 		ofItsRooms = relayvote.WithOneRoomAhead
 	}
-	totals.now = ofItsRooms(accused.Relay, accused.Seconds, totals.now, rooms.now)
-	totals.then = ofItsRooms(accused.Relay, accused.Seconds, totals.then, rooms.then)
-	for _, on := range o.onOwnRelays[rest(accused)] {
-		rooms := changesIn(on.tallies)
-		totals.now = relayvote.WithOneWitnessAhead(on.relay, accused.Seconds, totals.now, rooms.now)
-		totals.then = relayvote.WithOneWitnessAhead(on.relay, accused.Seconds, totals.then, rooms.then)
+	corrected := func(asOf func(changedVotes) []relayvote.Tally) []relayvote.Tally {
+		rooms := asOf(changesIn(o.allRoomsOn(accused)))
+		tallies := ofItsRooms(accused.Relay, accused.Seconds, asOf(totals), rooms)
+		for _, on := range o.onOwnRelays[rest(accused)] {
+			tallies = relayvote.WithOneWitnessAhead(on.relay, accused.Seconds, tallies, asOf(changesIn(on.tallies)))
+		}
+		if !rest(accused).Pooled {
+			tallies = append(tallies, relayvote.SizesOf(rooms, accused.Seconds))
+		}
+		return tallies
 	}
-	if !rest(accused).Pooled {
-		totals.now = append(totals.now, relayvote.SizesOf(rooms.now, accused.Seconds))
-		totals.then = append(totals.then, relayvote.SizesOf(rooms.then, accused.Seconds))
+	totals.now = corrected(func(v changedVotes) []relayvote.Tally { return v.now })
+	if readsThen := o.asFirstClosed || totals.late+totals.erased > 0; readsThen {
+		totals.then = corrected(func(v changedVotes) []relayvote.Tally { return v.then })
 	}
 	return totals
 }
@@ -294,6 +298,9 @@ type changedVotes struct {
 }
 
 func changesIn(tallies []relayvote.Tally) (v changedVotes) {
+	if !slices.ContainsFunc(tallies, func(t relayvote.Tally) bool { return t.Late || t.Erased }) {
+		return changedVotes{now: tallies, then: tallies}
+	}
 	for _, t := range tallies {
 		switch {
 		case t.Late && t.Erased:

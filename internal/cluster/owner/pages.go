@@ -60,7 +60,7 @@ func (p *page) bytes() int {
 }
 
 func (p *page) addTo(evidence *relayvote.Evidence, seconds relayvote.Seconds) {
-	evidence.Tallies = relayvote.AppendWithin(evidence.Tallies, seconds, p.tallies...)
+	evidence.Tallies = relayvote.AppendWithin(slices.Grow(evidence.Tallies, len(p.tallies)), seconds, p.tallies...)
 	evidence.Whole = append(evidence.Whole, p.whole...)
 }
 

@@ -1,6 +1,9 @@
 package relayvote
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // Two causes can leave a relay's people in trouble: its own fault, or that of something which people on many relays share,
 // and which is called a provider here. Each comes in several forms. A form has a chance, and makes what every relay shows
@@ -62,31 +65,30 @@ const (
 	chanceAlong = 0.03
 )
 
-// witness is one other relay, with the likelihoods of what it shows.
+// witness is the other relays that show the same, with the likelihoods of that.
 type witness struct {
+	alike int
 	// echo is of its trouble that kept to each timing, and rest that of the remainder, which has some other cause.
 	echo [timings]*likelihoods
 	rest [timings]float64
 	// failedAlong is of all that it shows, if it had a fault of its own in the same seconds.
 	failedAlong float64
+	// spilled is, by level, of what it shows if some of its rooms lost the accused relay's senders.
+	spilled [everybody]float64
 }
 
 // hit is the likelihood of what it shows if the common cause reached it.
 func (w *witness) hit(t timing, p pattern, level int) float64 {
-	return w.echo[t].around(p, level) * w.rest[t]
-}
-
-// ownFault is the likelihood of a toll if another relay than the accused has failed.
-func ownFault(l *likelihoods) float64 {
-	return (l.outright() + l.inPart(many, 1/float64(patterns))) / 2
+	return w.echo[t].around[p][level] * w.rest[t]
 }
 
 // trial weighs the causes of a survey.
 type trial struct {
 	*survey
-	accused   *likelihoods
+	accused *likelihoods
+	// witnesses are in the order of alikeEchoes.
 	witnesses []witness
-	// relays is the number of witnesses, and at least 1.
+	// relays is the number of other relays, and at least 1.
 	relays float64
 	priors
 }
@@ -107,16 +109,46 @@ func trialOf(s *survey) *trial {
 		}
 		return known[some]
 	}
-	for _, e := range s.others {
-		var w witness
+	for _, same := range s.alikeEchoes() {
+		e, w := same.echo, witness{alike: same.relays}
 		for when, kept := range e {
-			rest := e[overlapping].less(kept)
-			w.echo[when], w.rest[when] = of(kept), either(chanceApart/t.relays, ownFault(of(rest)), asPrivateTrouble(rest))
+			rest := of(e[overlapping].less(kept))
+			w.echo[when], w.rest[when] = of(kept), either(chanceApart/t.relays, rest.ownFault, rest.private)
 		}
-		w.failedAlong = ownFault(w.echo[together])*w.rest[together] + ownFault(w.echo[staggered])*w.rest[staggered]
+		w.failedAlong = w.echo[together].ownFault*w.rest[together] + w.echo[staggered].ownFault*w.rest[staggered]
+		for level := range w.spilled {
+			timed := func(when timing) float64 { return t.asLostSenders(w.echo[when], level) * w.rest[when] }
+			w.spilled[level] = either(spillLags, timed(staggered), timed(together))
+		}
 		t.witnesses = append(t.witnesses, w)
 	}
 	return t
+}
+
+// alikeEcho is what some of the other relays each show.
+type alikeEcho struct {
+	echo   echo
+	relays int
+}
+
+// alikeEchoes lists each echo once, the rarest first. That of the relay which was hit hardest comes before all, and stands alone.
+func (s *survey) alikeEchoes() []alikeEcho {
+	if len(s.others) == 0 {
+		return nil
+	}
+	worst, places := s.worst(), map[echo]int{}
+	all := []alikeEcho{{s.others[worst], 1}}
+	for i, e := range s.others {
+		switch place, met := places[e]; {
+		case i == worst:
+		case met:
+			all[place].relays++
+		default:
+			places[e], all = len(all), append(all, alikeEcho{e, 1})
+		}
+	}
+	slices.SortStableFunc(all, func(a, b alikeEcho) int { return a.relays - b.relays })
+	return all
 }
 
 // either is the likelihood if the first holds with some chance, and otherwise the second.
@@ -125,14 +157,16 @@ func either(chance, first, second float64) float64 { return chance*first + (1-ch
 // ofAll returns the logarithm of the likelihood of what all witnesses show, given that of each unless it failed too.
 func (t *trial) ofAll(each func(*witness) float64) (log float64) {
 	const nearUnderflow = 1e-200
-	product := 1.0
+	product, along := 1.0, chanceAlong/t.relays
+	// A logarithm is dear, so the witnesses that stand for equally many relays share one.
 	for i := range t.witnesses {
 		w := &t.witnesses[i]
-		if product *= either(chanceAlong/t.relays, w.failedAlong, each(w)); product < nearUnderflow {
-			log, product = log+math.Log(product), 1
+		product *= either(along, w.failedAlong, each(w))
+		if lastOfItsKind := i+1 == len(t.witnesses) || t.witnesses[i+1].alike != w.alike; lastOfItsKind || product < nearUnderflow {
+			log, product = log+float64(w.alike)*math.Log(product), 1
 		}
 	}
-	return log + math.Log(product)
+	return log
 }
 
 // weight is the logarithm of a sum over forms, each with its chance and its likelihood.
@@ -172,7 +206,7 @@ func (t *trial) addRelays(c *causes) {
 	t.addPairs(c, outright+inPart)
 	inPart *= 1 + flickerWeight*t.flicker
 	for level, chance := range t.spillLevels(func(e *echo) bool { return e[together].isOutright() }) {
-		spill := func(w *witness) float64 { return t.spilled(w, level) }
+		spill := func(w *witness) float64 { return w.spilled[level] }
 		c.relay.add(chance*(outright+inPart), t.ofAll(spill))
 		// A site has a few of the other relays, half of them or nearly all.
 		for _, inSite := range [...]float64{0.05, 0.5, 0.95} {
@@ -189,14 +223,14 @@ func (t *trial) addPairs(c *causes, accused float64) {
 		return
 	}
 	worst := t.worst()
-	second := &t.witnesses[worst]
-	failed := pairWeight * (chanceAlong*second.failedAlong + chanceApart*ownFault(second.echo[overlapping])) / t.relays
+	second := &t.witnesses[0]
+	failed := pairWeight * (chanceAlong*second.failedAlong + chanceApart*second.echo[overlapping].ownFault) / t.relays
 	for level, chance := range t.spillLevels(func(e *echo) bool { return e == &t.others[worst] }) {
 		c.relay.add(chance*accused, t.ofAll(func(w *witness) float64 {
 			if w == second {
 				return failed
 			}
-			return t.spilled(w, level)
+			return w.spilled[level]
 		}))
 	}
 }
@@ -207,22 +241,16 @@ func (t *trial) addLinks(c *causes) {
 	atOtherEnd := min(0.5, 1/t.relays)
 	for level := fewest; level <= most; level++ {
 		c.relay.add(chanceOfLink/(most-fewest+1)*t.asLostSenders(t.accused, level), t.ofAll(func(w *witness) float64 {
-			return either(atOtherEnd, t.spilled(w, level), t.spilled(w, nobody))
+			return either(atOtherEnd, w.spilled[level], w.spilled[nobody])
 		}))
 	}
-}
-
-// spilled is the likelihood of what a witness shows if some of its rooms lost the accused relay's senders.
-func (t *trial) spilled(w *witness, level int) float64 {
-	timed := func(when timing) float64 { return t.asLostSenders(w.echo[when], level) * w.rest[when] }
-	return either(spillLags, timed(staggered), timed(together))
 }
 
 // asLostSenders is the likelihood of a toll if it is of rooms that lost some other relay's senders.
 func (t *trial) asLostSenders(l *likelihoods, level int) float64 {
 	const singlesIfBrief = 0.9
 	singles := either(t.flicker, singlesIfBrief, spillSingles)
-	return either(singles, l.around(bothWays, max(nobody, level-1)), l.around(byRooms, level))
+	return either(singles, l.around[bothWays][max(nobody, level-1)], l.around[byRooms][level])
 }
 
 // spillLevels returns the chance of each level of what spills over from the accused relay and from the others that failed too.
@@ -272,7 +300,7 @@ func (t *trial) addProviders(c *causes) {
 	for p := range patterns {
 		for level := nobody + 1; level < everybody; level++ {
 			chance := providerWeight * p.chance(t.providerByRooms) * levels[level]
-			even, filling := (1-fills)*t.accused.around(p, level), fills*t.accused.from(p, max(level, third))
+			even, filling := (1-fills)*t.accused.around[p][level], fills*t.accused.from(p, max(level, third))
 			if takesSenders := p == bothWays || p == byRooms; takesSenders {
 				filling *= t.hiddenFills
 			}
@@ -296,7 +324,7 @@ func (t *trial) providerElsewhere(when timing, p pattern, level int) float64 {
 	sum, present := noWeight, min(mostOfFew, regionalRelays/t.relays)
 	sum.add(1-chanceRegional, t.ofAll(func(w *witness) float64 { return w.hit(when, p, level) }))
 	sum.add(chanceRegional, t.ofAll(func(w *witness) float64 {
-		return either(present, w.hit(when, p, level), t.spilled(w, nobody))
+		return either(present, w.hit(when, p, level), w.spilled[nobody])
 	}))
 	return float64(sum)
 }

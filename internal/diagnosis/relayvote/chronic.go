@@ -278,14 +278,7 @@ func troubledPermille(counts []Counts) int64 {
 
 // CompareRates returns the control of a relay's chronic stretch, from the totals and pieces of its seconds.
 func (c *Chronic) CompareRates(relay string, tallies []Tally) Control {
-	own, others := make([]Counts, c.Seconds.Len()), make([]Counts, c.Seconds.Len())
-	for _, total := range AddUp(tallies, c.Seconds) {
-		if total.Room == TotalID(relay) {
-			AddCounts(own, total.Counts)
-		} else {
-			AddCounts(others, total.Counts)
-		}
-	}
+	own, others := addUpBeside(relay, tallies, c.Seconds)
 	if c.Inward {
 		return c.compareInward(own, others)
 	}

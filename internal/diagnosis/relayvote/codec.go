@@ -18,13 +18,12 @@ func (t *Tally) Append(dst []byte) []byte {
 		head |= 2
 	}
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(t.First)), head)
-	for _, c := range t.Counts {
+	for i := range t.Counts {
+		c := &t.Counts[i]
 		if c[Hit]|c[Dark] == 0 {
 			dst = binary.AppendUvarint(dst, uint64(c[Fine])<<1)
-			continue
-		}
-		for _, n := range [...]uint64{uint64(c[Fine])<<1 | 1, uint64(c[Hit]), uint64(c[Dark])} {
-			dst = binary.AppendUvarint(dst, n)
+		} else {
+			dst = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(dst, uint64(c[Fine])<<1|1), uint64(c[Hit])), uint64(c[Dark]))
 		}
 	}
 	return dst
@@ -32,37 +31,39 @@ func (t *Tally) Append(dst []byte) []byte {
 
 // ReadTally reads what Append wrote, into spare if that has room for the counts. If the bytes are malformed, the reader says so.
 func ReadTally(in *varint.Reader, spare []Counts) Tally {
-	first := in.UpTo(math.MaxInt64 / 2000)
-	head := in.UpTo(int64(len(in.Rest()))<<2 | 3) // a second takes at least a byte
-	t := Tally{First: first, Counts: slices.Grow(spare[:0], int(head>>2))[:head>>2], Late: head&1 != 0, Erased: head&2 != 0}
-	for i := 0; i < len(t.Counts); i++ {
-		if i += readPlain(in, t.Counts[i:]); i == len(t.Counts) {
-			break
-		}
-		fine := in.Uint()
-		t.Counts[i] = Counts{Fine: uint32(fine >> 1)}
-		if fine&1 != 0 {
-			t.Counts[i][Hit], t.Counts[i][Dark] = uint32(in.Uint()), uint32(in.Uint())
-		}
-	}
-	return t
+	return readTally(in, func(seconds int) []Counts { return slices.Grow(spare[:0], seconds)[:seconds] })
 }
 
-// readPlain reads seconds for as long as each has only fine reports and takes one byte, as nearly all do. It returns their number.
-func readPlain(in *varint.Reader, counts []Counts) (read int) {
-	const longOrTroubled = 0x80 | 1
-	for rest := in.Rest(); read < min(len(counts), len(rest)) && rest[read]&longOrTroubled == 0; read++ {
-		counts[read] = Counts{Fine: uint32(rest[read] >> 1)}
+func readTally(in *varint.Reader, roomFor func(seconds int) []Counts) Tally {
+	first := in.UpTo(math.MaxInt64 / 2000)
+	head := in.UpTo(int64(len(in.Rest()))<<2 | 3) // a second takes at least a byte
+	t := Tally{First: first, Counts: roomFor(int(head >> 2)), Late: head&1 != 0, Erased: head&2 != 0}
+	rest, at := in.Rest(), 0
+	for i := range t.Counts {
+		var fine, hit, dark uint64
+		if fine, at = varint.At(rest, at); fine&1 != 0 {
+			hit, at = varint.At(rest, at)
+			dark, at = varint.At(rest, at)
+		}
+		c := &t.Counts[i]
+		c[Fine], c[Hit], c[Dark] = uint32(fine>>1), uint32(hit), uint32(dark)
 	}
-	in.Take(read)
-	return read
+	in.Take(at) // it fails if the seconds ran past the end
+	return t
 }
 
 // Tallies travel in that form, as CBOR would spell out each count.
 type Tallies []Tally
 
 // MarshalBinary writes each tally after its room.
-func (ts Tallies) MarshalBinary() (out []byte, _ error) {
+func (ts Tallies) MarshalBinary() ([]byte, error) {
+	// A total's second takes two bytes from four rooms on.
+	const headBytes, secondBytes = len(RoomID{}) + 7, 2
+	size := 0
+	for i := range ts {
+		size += headBytes + secondBytes*len(ts[i].Counts)
+	}
+	out := make([]byte, 0, size)
 	for i := range ts {
 		out = ts[i].Append(append(out, ts[i].Room[:]...))
 	}
@@ -73,9 +74,13 @@ func (ts Tallies) MarshalBinary() (out []byte, _ error) {
 func (ts *Tallies) UnmarshalBinary(b []byte) error {
 	*ts = nil
 	in := varint.NewReader(b)
+	var slab Slab
 	for in.More() {
 		room := in.Take(len(RoomID{}))
-		t := ReadTally(in, nil)
+		t := readTally(in, slab.Take)
+		if len(*ts) == cap(*ts) {
+			*ts = slices.Grow(*ts, len(*ts)) // append would grow a long list by only a quarter
+		}
 		copy(t.Room[:], room)
 		*ts = append(*ts, t)
 	}

@@ -77,10 +77,26 @@ func troubledUnits(c Counts) int64 { return int64(c[besideSpared]) + int64(c[wit
 func (s series) sorted(first, next int) series { return s.sortedInto(nil, first, next) }
 
 func (s series) sortedInto(spare series, first, next int) series {
-	some := slices.DeleteFunc(append(spare, s[first:max(first, next)]...), func(c Counts) bool { return c.Total() == 0 })
-	slices.SortStableFunc(some, func(a, b Counts) int { return cmp.Compare(troubledUnits(a), troubledUnits(b)) })
+	some := spare
+	for _, c := range s[first:max(first, next)] {
+		if c.Total() > 0 {
+			some = append(some, c)
+		}
+	}
+	if len(some) > fewSeconds {
+		slices.SortStableFunc(some, func(a, b Counts) int { return cmp.Compare(troubledUnits(a), troubledUnits(b)) })
+		return some
+	}
+	for i := 1; i < len(some); i++ {
+		for at := i; at > 0 && troubledUnits(some[at-1]) > troubledUnits(some[at]); at-- {
+			some[at-1], some[at] = some[at], some[at-1]
+		}
+	}
 	return some
 }
+
+// fewSeconds are sorted on the stack and by insertion, as a control sorts some dozens of them for each of thousands of relays.
+const fewSeconds = 32
 
 // mean returns the toll of an average second.
 func (s series) mean() toll {
@@ -95,13 +111,13 @@ func (s series) mean() toll {
 // during returns the toll of an episode. It is taken from the worse seconds, as an episode outlasts its fault, and some faults come and go.
 func (s series) during(first, next int) toll {
 	const calmerPercent = 40
-	some := s.sorted(first, next)
+	some := s.sortedInto(make(series, 0, fewSeconds), first, next)
 	return some[max(0, min(len(some)-1, (len(some)*calmerPercent+99)/100)):].mean()
 }
 
 // usual returns the toll before an episode. For the same reason it is taken from the calmer seconds.
 func (s series) usual(before int) toll {
-	some := s.sorted(0, before-edgeSeconds)
+	some := s.sortedInto(make(series, 0, fewSeconds), 0, before-edgeSeconds)
 	return some[:(len(some)+1)/2].mean()
 }
 
@@ -232,14 +248,19 @@ func surveyOf(relay string, totals []Tally, reads, episode Seconds) *survey {
 	if !s.own.isOutright() {
 		s.own = s.own.less(background(own))
 	}
-	var others []series
+	others := make([]series, 0, len(totals))
 	for i, total := range totals {
 		if i != at {
 			others = append(others, total.Counts)
 		}
 	}
+	s.others = make([]echo, 0, len(others))
 	for _, other := range others {
-		if rise := other.during(first, next).less(background(other)); rise.rooms > 0 {
+		rise := other.during(first, next)
+		if rise.troubled() > 0 {
+			rise = rise.less(background(other))
+		}
+		if rise.rooms > 0 {
 			s.others = append(s.others, other.echoOf(rise, edges))
 		}
 	}
@@ -254,7 +275,7 @@ func (s series) outlasting(edges []edge) toll {
 	}
 	// A fault that comes and goes is there on both sides too, but with a calm second between.
 	calmest := func(first, next int) toll {
-		some := s.sorted(max(0, first), min(next, len(s)))
+		some := s.sortedInto(make(series, 0, fewSeconds), max(0, first), min(next, len(s)))
 		return some[:min(1, len(some))].mean()
 	}
 	const beyond = staggerSeconds + edgeSeconds

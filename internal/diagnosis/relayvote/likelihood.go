@@ -118,42 +118,38 @@ func (d draw) likelihood(r rates) float64 {
 	return unexplained + math.Exp(d.logWays+d.whole*r.whole+d.notWhole*r.notWhole+d.singled*r.singled+d.notSingled*r.notSingled)
 }
 
-// asPrivateTrouble is the likelihood of a toll if nothing that people share has failed.
-func asPrivateTrouble(t toll) (likelihood float64) {
-	d := drawOf(t)
-	for _, r := range privateRates {
-		likelihood += d.likelihood(r) / float64(len(privateRates))
-	}
-	return likelihood
+// likelihoods has those of one toll.
+type likelihoods struct {
+	// at is for each pattern and level, and around if that level is only the usual one among the relays.
+	at     [patterns][len(shares)]float64
+	around [patterns][everybody]float64
+	// private is if nothing that people share has failed, and ownFault if another relay than the accused has.
+	private, ownFault float64
 }
-
-// likelihoods has that of one toll for each pattern and level.
-type likelihoods [patterns][len(shares)]float64
 
 func likelihoodsOf(t toll) *likelihoods {
 	l, d := new(likelihoods), drawOf(t)
-	for p := range l {
-		for level := range l[p] {
-			l[p][level] = d.likelihood(faultRates[p][level])
+	for p := range l.at {
+		at := &l.at[p]
+		for level := range at {
+			at[level] = d.likelihood(faultRates[p][level])
+		}
+		l.around[p][nobody] = at[nobody]
+		for level := nobody + 1; level < everybody; level++ {
+			off := func(by int) float64 { return at[max(level-by, nobody)] + at[min(level+by, everybody-1)] }
+			l.around[p][level] = (1-2.5*unevenShare)*at[level] + unevenShare*off(1) + unevenShare/4*off(2)
 		}
 	}
+	for _, r := range privateRates {
+		l.private += d.likelihood(r) / float64(len(privateRates))
+	}
+	l.ownFault = (l.outright() + l.inPart(many, 1/float64(patterns))) / 2
 	return l
-}
-
-// around is the likelihood if the level is only the usual one among the relays.
-func (l *likelihoods) around(p pattern, level int) float64 {
-	if level == nobody {
-		return l[p][nobody]
-	}
-	off := func(by int) float64 {
-		return l[p][max(level-by, nobody)] + l[p][min(level+by, everybody-1)]
-	}
-	return (1-2.5*unevenShare)*l[p][level] + unevenShare*off(1) + unevenShare/4*off(2)
 }
 
 // from is the likelihood if any level from one on is as likely as another, short of everybody.
 func (l *likelihoods) from(p pattern, least int) (likelihood float64) {
-	for _, each := range l[p][least:everybody] {
+	for _, each := range l.at[p][least:everybody] {
 		likelihood += each / float64(everybody-least)
 	}
 	return likelihood
@@ -168,7 +164,7 @@ func (l *likelihoods) inPart(least int, chanceByRooms float64) (likelihood float
 }
 
 // outright is the likelihood if everybody was hit, which leaves no pattern.
-func (l *likelihoods) outright() float64 { return l[inMeetings][everybody] }
+func (l *likelihoods) outright() float64 { return l.at[inMeetings][everybody] }
 
 // chance shares out what byRooms leaves among the other patterns.
 func (p pattern) chance(chanceByRooms float64) float64 {

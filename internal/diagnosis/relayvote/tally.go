@@ -62,6 +62,23 @@ func AddCounts(sums, counts []Counts) {
 	}
 }
 
+// Slab hands out the counts of many tallies from a few allocations. The zero value is ready.
+type Slab struct {
+	spare []Counts
+	taken int
+}
+
+// Take returns the empty counts of some seconds.
+func (s *Slab) Take(seconds int) []Counts {
+	const mostSpare = 4096
+	if len(s.spare) < seconds {
+		s.spare = make([]Counts, seconds+min(s.taken, mostSpare))
+	}
+	counts := s.spare[:seconds:seconds]
+	s.spare, s.taken = s.spare[seconds:], s.taken+seconds
+	return counts
+}
+
 // Total is the number of reports.
 func (c Counts) Total() int { return int(c[Fine]) + int(c[Hit]) + int(c[Dark]) }
 

@@ -2,6 +2,7 @@ package relayvote
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -59,7 +60,9 @@ type Totals struct {
 	Seconds Seconds
 	// Apart, if set, has the only groups that get totals of their own. All others go into the pool.
 	Apart *Groups
-	byID  map[RoomID][]Counts
+	// byGroup has a key of 32 bits, as Go's maps are quickest with those.
+	byGroup map[uint32][]Counts
+	slab    Slab
 }
 
 // AddRoom adds all of one room's reports on one relay, in those of the tally's seconds that count.
@@ -113,13 +116,13 @@ func (ts *Totals) sumsFrom(id RoomID, first int64) []Counts {
 	if ts.Apart != nil && !ts.Apart.Has(id) {
 		id = poolID
 	}
-	sums := ts.byID[id]
+	sums := ts.byGroup[uint32(id.group())]
 	if sums == nil {
-		if ts.byID == nil {
-			ts.byID = map[RoomID][]Counts{}
+		if ts.byGroup == nil {
+			ts.byGroup = map[uint32][]Counts{}
 		}
-		sums = make([]Counts, ts.Seconds.Len())
-		ts.byID[id] = sums
+		sums = ts.slab.Take(ts.Seconds.Len())
+		ts.byGroup[uint32(id.group())] = sums
 	}
 	return sums[first-ts.Seconds.First:]
 }
@@ -140,19 +143,48 @@ func shareOf(c Counts) (share Counts) {
 	return share
 }
 
-// Tallies returns the totals, in no order.
-func (ts *Totals) Tallies() (tallies []Tally) {
-	for id, counts := range ts.byID {
-		tallies = AppendWithin(tallies, ts.Seconds, Tally{Room: id, First: ts.Seconds.First, Counts: counts})
+// Tallies returns the totals in order of id, each without the empty seconds at its ends.
+func (ts *Totals) Tallies() []Tally {
+	tallies := ts.covering()
+	return AppendWithin(tallies[:0], ts.Seconds, tallies...)
+}
+
+// covering returns the totals that are not empty, in order of id. Each covers all the seconds.
+func (ts *Totals) covering() []Tally {
+	tallies := make([]Tally, 0, len(ts.byGroup))
+	for _, group := range slices.Sorted(maps.Keys(ts.byGroup)) {
+		total := Tally{Room: RoomID{byte(group >> 8), byte(group)}, First: ts.Seconds.First, Counts: ts.byGroup[group]}
+		if len(total.Within(ts.Seconds).Counts) > 0 {
+			tallies = append(tallies, total)
+		}
 	}
 	return tallies
 }
 
 // AddUp turns totals and pieces into one total for each group of relays, which covers exactly the given seconds. They are in order of id.
 func AddUp(tallies []Tally, seconds Seconds) []Tally {
-	totals := Totals{Seconds: seconds}
+	return addUpApart(tallies, seconds, nil)
+}
+
+// addUpBeside is AddUp with a total for one relay alone, and the pool of all others.
+func addUpBeside(relay string, tallies []Tally, seconds Seconds) (own, others []Counts) {
+	var apart Groups
+	apart.Add(relay)
+	own, others = make([]Counts, seconds.Len()), make([]Counts, seconds.Len())
+	for _, total := range addUpApart(tallies, seconds, &apart) {
+		if total.Room == poolID {
+			others = total.Counts
+		} else {
+			own = total.Counts
+		}
+	}
+	return own, others
+}
+
+func addUpApart(tallies []Tally, seconds Seconds, apart *Groups) []Tally {
+	totals := Totals{Seconds: seconds, Apart: apart}
 	var pieces []Tally
-	for _, t := range AppendWithin(nil, seconds, tallies...) {
+	for _, t := range tallies {
 		if t.Room.IsTotal() {
 			totals.AddTotal(t)
 		} else {
@@ -162,7 +194,7 @@ func AddUp(tallies []Tally, seconds Seconds) []Tally {
 	for _, room := range Sum(pieces, seconds) {
 		totals.AddRoom(room.Room.total(), room)
 	}
-	return Sum(totals.Tallies(), seconds)
+	return totals.covering()
 }
 
 // JoinErasedPieces takes the erased pieces of a total that are not known to be whole rooms for the lanes of one room.
@@ -203,7 +235,8 @@ func WithOneWitnessAhead(relay string, seconds Seconds, tallies, ownRooms []Tall
 // withOwnRooms puts the total of a relay's rooms in place of its group's, in the seconds for whose units that is wanted.
 func withOwnRooms(relay string, seconds Seconds, tallies, ownRooms []Tally, replaces func(group, own int) bool) []Tally {
 	id := TotalID(relay)
-	var group, rest []Tally
+	var group []Tally
+	rest := make([]Tally, 0, len(tallies)+1)
 	for _, t := range tallies {
 		if t.Room.total() == id {
 			group = append(group, t)
@@ -233,13 +266,8 @@ func withOwnRooms(relay string, seconds Seconds, tallies, ownRooms []Tally, repl
 
 // RoomsBeside returns the most rooms that some totals and pieces have on other relays than one, in any second. A room counts once for each.
 func RoomsBeside(relay string, tallies []Tally, seconds Seconds) (most int) {
-	all := make([]Counts, seconds.Len())
-	for _, total := range AddUp(tallies, seconds) {
-		if total.Room != TotalID(relay) {
-			AddCounts(all, total.Counts)
-		}
-	}
-	for _, counts := range all {
+	_, others := addUpBeside(relay, tallies, seconds)
+	for _, counts := range others {
 		most = max(most, counts.Total()/shareUnits)
 	}
 	return most

@@ -32,10 +32,10 @@ func unrestOf(own series, others []series, calmUntil, first, next int) (u unrest
 	const quarter, half = 0.25, 0.5
 	var calm []float64
 	var failed float64
-	for second := range own {
-		share, relays, witnesses := meanShareAt(others, second)
+	for second, all := range sharesIn(others, len(own)) {
+		share, witnesses := all.troubled/all.relays, all.relays*all.relays/all.variance
 		switch here := own[second : second+1].mean().share(); {
-		case relays < leastRestlessRelays:
+		case all.relays < leastRestlessRelays:
 		case second < calmUntil && here < quarter:
 			calm = append(calm, share)
 		case first <= second && second < next && here >= half:
@@ -49,20 +49,20 @@ func unrestOf(own series, others []series, calmUntil, first, next int) (u unrest
 	return unrest{during: u.during / failed, high: calm[3*len(calm)/4], least: calm[0], witnesses: u.witnesses / failed}
 }
 
-// meanShareAt returns the mean troubled share in one second, how many relays have reports of it, and how many witnesses they are worth.
-func meanShareAt(all []series, second int) (share, relays, witnesses float64) {
-	var variance float64
+// shareSums is over the relays that have reports of one second: their number, their troubled shares, and how much those vary by chance.
+type shareSums struct{ relays, troubled, variance float64 }
+
+func sharesIn(all []series, seconds int) []shareSums {
+	sums := make([]shareSums, seconds)
 	for _, s := range all {
-		if c := s[second]; c.Total() > 0 {
-			share += float64(troubledUnits(c)) / float64(c.Total())
-			variance += shareUnits / float64(c.Total())
-			relays++
+		for second := range sums {
+			if c, sum := &s[second], &sums[second]; c.Total() > 0 {
+				units := float64(c.Total())
+				sum.relays, sum.troubled, sum.variance = sum.relays+1, sum.troubled+float64(troubledUnits(*c))/units, sum.variance+shareUnits/units
+			}
 		}
 	}
-	if relays == 0 {
-		return 0, 0, 0
-	}
-	return share / relays, relays, relays * relays / variance
+	return sums
 }
 
 // rise is the share of the other relays' people who were in trouble beyond those who often are.

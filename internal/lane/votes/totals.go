@@ -64,7 +64,10 @@ func (s *LaneSums) add(relay string, c Counted) {
 	if !known {
 		place = len(s.keys)
 		s.places[key], s.keys = place, append(s.keys, key)
-		s.counts = slices.Grow(s.counts, length)[:(place+1)*length]
+		if len(s.counts)+length > cap(s.counts) {
+			s.counts = slices.Grow(s.counts, len(s.counts)+length) // append would grow a long list by only a quarter
+		}
+		s.counts = s.counts[:(place+1)*length]
 		clear(s.counts[place*length:])
 	}
 	relayvote.AddCounts(s.counts[place*length+int(t.First-s.seconds.First):], t.Counts)
