@@ -92,7 +92,9 @@ type Pulse struct {
 func (s *Shard) Pulse(q *PulseQuestion) (*Pulse, error) {
 	p := &Pulse{Now: s.LogTime().Now}
 	return p, s.read(func() error {
-		counted, err := s.readEveryRelay(q.Seconds, 0, s.localBlocks)
+		counted := s.votes.SumLanes(relayvote.Want{Seconds: q.Seconds})
+		defer counted.Release()
+		err := s.eachVoteBlock(s.localBlocks, votes.LanesOfEveryRelay(q.Seconds), q.Seconds, counted.Sealed, counted.ReadBlock)
 		if err != nil {
 			return err
 		}
@@ -114,12 +116,6 @@ func (s *Shard) Pulse(q *PulseQuestion) (*Pulse, error) {
 	})
 }
 
-// readEveryRelay returns the votes in some seconds: of one lane, or with 0 of all.
-func (s *Shard) readEveryRelay(seconds relayvote.Seconds, lane uint64, list listBlocks) (*votes.EveryRelay, error) {
-	all := s.votes.ReadEveryRelay(seconds, lane)
-	return all, s.eachVoteBlock(list, votes.LanesOfEveryRelay(seconds), seconds, all.Sealed, all.ReadBlock)
-}
-
 // localBlocks does not wait for the archive. What that alone holds of the last seconds came long ago, from clocks that were far ahead.
 func (s *Shard) localBlocks(lane uint64, ends clock.Span) ([]history.Block, error) {
 	blocks, err := s.store.Blocks(lane, ends)
@@ -135,7 +131,8 @@ func (s *Shard) VotesOf(note votes.Change) (changes []incident.Change, _ error) 
 	// Only a note from before release 3.0.0 is longer.
 	span := note.Span.Intersect(clock.Instant(note.Span.From).Widen(0, votes.PeriodMs))
 	err := s.read(func() error {
-		all, err := s.readEveryRelay(relayvote.SecondsOver(span), note.Source.Lane&^siftedOut, s.store.AllBlocks)
+		all := s.votes.ReadEveryRelay(relayvote.SecondsOver(span), note.Source.Lane&^siftedOut)
+		err := s.eachVoteBlock(s.store.AllBlocks, votes.LanesOfEveryRelay(all.Seconds), all.Seconds, all.Sealed, all.ReadBlock)
 		for relay, counted := range all.Counted {
 			change := incident.Change{Subject: incident.Subject{Relay: relay}}
 			for _, c := range counted {

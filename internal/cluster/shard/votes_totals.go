@@ -11,110 +11,92 @@ import (
 // A room that is all here, and has nothing late or erased, goes into the totals. Any other is passed on in pieces.
 func (s *Shard) readTotals(evidence *relayvote.Evidence, want relayvote.Want, q *VotesQuestion) error {
 	totals := relayvote.Totals{Seconds: want.Seconds, Apart: q.groupsApart(want)}
-	// A straggler then costs the seconds of its own page alone. But a room is named for how it fared in all the seconds.
-	parts := votes.PagesOver(want.Seconds)
+	var err error
 	if want.Named {
-		parts = []relayvote.Seconds{want.Seconds}
-	}
-	for _, seconds := range parts {
-		part := want
-		part.Seconds = seconds.Intersect(want.Seconds)
-		if err := s.addToTotals(evidence, &totals, part, q.Room); err != nil {
-			return err
+		err = s.addNamedToTotals(evidence, &totals, want, q.Room)
+	} else {
+		// A straggler then costs the seconds of its own page alone.
+		for _, page := range votes.PagesOver(want.Seconds) {
+			if err == nil {
+				err = s.addPageToTotals(evidence, &totals, want, page, q.Room)
+			}
 		}
 	}
 	if q.Room == "" {
 		evidence.Tallies = append(evidence.Tallies, totals.Tallies()...)
 	}
-	return nil
+	return err
 }
 
-func (s *Shard) addToTotals(evidence *relayvote.Evidence, totals *relayvote.Totals, want relayvote.Want, onlyRoom string) error {
+func (s *Shard) addPageToTotals(evidence *relayvote.Evidence, totals *relayvote.Totals, want relayvote.Want, page relayvote.Seconds, onlyRoom string) error {
+	want.Seconds = want.Seconds.Intersect(page)
 	sums := s.votes.SumLanes(want)
 	defer sums.Release()
-	for _, page := range votes.PagesOver(want.Seconds) {
-		sealed, err := s.sealedTotalsOf(page, sums.Sealed)
-		if err != nil {
-			return err
-		}
-		apart := sealed.inPieces
-		if want.Named {
-			apart = sealed.totals.Lanes()
-		}
-		sums.AddSealed(sealed.totals, totals, apart)
+	sealed, err := s.sealedTotalsOf(page, sums.Sealed)
+	if err != nil {
+		return err
 	}
-	evidence.ForOneRelay = evidence.ForOneRelay || sums.ForOneRelay
-	inPieces := lanesInPieces{shard: s, known: make(map[uint64]bool, sums.Len())}
-	for key := range sums.All() {
-		if key.Late {
-			inPieces.known[key.Lane] = true
-		}
+	return s.addToTotals(evidence, totals, sums, sealed, onlyRoom)
+}
+
+// addNamedToTotals takes every lane's votes of all the seconds together, as a room is named for how it fared in them all.
+func (s *Shard) addNamedToTotals(evidence *relayvote.Evidence, totals *relayvote.Totals, want relayvote.Want, onlyRoom string) error {
+	sums := s.votes.SumLanes(want)
+	defer sums.Release()
+	if err := s.eachVoteBlock(s.store.AllBlocks, votes.LanesOfEveryRelay(want.Seconds), want.Seconds, sums.Sealed, sums.ReadBlock); err != nil {
+		return err
 	}
 	for key, tally := range sums.All() {
-		if want.Named && tally.MostlyTroubled() {
-			var named relayvote.Evidence
-			if err := s.nameRooms(&named, relayvote.Want{Relay: key.Relay, Named: true}, []votes.Counted{{Lane: key.Lane, Tally: tally}}); err != nil {
-				return err
-			}
-			evidence.Merge(&relayvote.Evidence{Names: named.Names, Watermark: evidence.Watermark})
+		if !tally.MostlyTroubled() {
+			continue
 		}
-		isPiece, err := inPieces.has(key.Lane)
-		if err != nil {
+		var named relayvote.Evidence
+		if err := s.nameRooms(&named, relayvote.Want{Relay: key.Relay(), Named: true}, []votes.Counted{{Lane: key.Lane, Tally: tally}}); err != nil {
 			return err
 		}
-		if !isPiece {
-			totals.AddRoom(relayvote.TotalID(key.Relay), tally)
-		} else if err := s.addPiece(evidence, key, tally, onlyRoom); err != nil {
-			return err
-		}
+		evidence.Merge(&relayvote.Evidence{Names: named.Names, Watermark: evidence.Watermark})
 	}
-	return nil
+	return s.addToTotals(evidence, totals, sums, &sealedPage{totals: new(votes.SealedTotals)}, onlyRoom)
+}
+
+func (s *Shard) addToTotals(evidence *relayvote.Evidence, totals *relayvote.Totals, sums *votes.LaneSums, sealed *sealedPage, onlyRoom string) error {
+	err := sums.AddTo(totals, sealed.totals, votes.Pieces{
+		Sealed: sealed.inPieces,
+		Is: func(lane uint64) (bool, error) {
+			owner, err := s.ownerOf(lane)
+			return owner.inPieces(), err
+		},
+		Take: func(key votes.SumKey, tally relayvote.Tally) error { return s.addPiece(evidence, key, tally, onlyRoom) },
+	})
+	evidence.ForOneRelay = evidence.ForOneRelay || sums.ForOneRelay
+	return err
 }
 
 // inPieces reports whether the lane is not all of a room that is still there.
 func (o laneOwner) inPieces() bool { return o.erasedUntil != 0 || o.partOfRoom }
-
-// lanesInPieces remembers, for one question, which lanes are inPieces.
-type lanesInPieces struct {
-	shard *Shard
-	known map[uint64]bool
-}
-
-func (l lanesInPieces) has(lane uint64) (bool, error) {
-	isPiece, known := l.known[lane]
-	if !known {
-		owner, err := l.shard.ownerOf(lane)
-		if err != nil {
-			return false, err
-		}
-		isPiece = owner.inPieces()
-		l.known[lane] = isPiece
-	}
-	return isPiece, nil
-}
 
 // addPiece gives the erased lanes of one room the same id, so that the totals as they first stood can be worked out.
 func (s *Shard) addPiece(evidence *relayvote.Evidence, key votes.SumKey, tally relayvote.Tally, onlyRoom string) error {
 	tally = tally.Within(tally.Seconds())
 	tally.Counts = slices.Clone(tally.Counts)
 	var named relayvote.Evidence
-	if err := s.nameRooms(&named, relayvote.Want{Relay: key.Relay}, []votes.Counted{{Lane: key.Lane, Tally: tally}}); err != nil {
+	if err := s.nameRooms(&named, relayvote.Want{Relay: key.Relay()}, []votes.Counted{{Lane: key.Lane, Tally: tally}}); err != nil {
 		return err
 	}
 	piece, joined := s.votes.WasPartOf(key.Lane)
 	for _, t := range named.Tallies {
-		if onlyRoom != "" && t.Room != relayvote.IDOf(key.Relay, onlyRoom) {
+		if onlyRoom != "" && t.Room != relayvote.IDOf(key.Relay(), onlyRoom) {
 			continue
 		}
 		if t.Erased && joined {
-			t.Room = markOf(key.Relay, piece.Shard, piece.Home)
+			t.Room = markOf(key.Relay(), piece.Shard, piece.Home)
 			named.Whole = append(named.Whole, t.Room)
 		}
-		t.Room = relayvote.PieceID(key.Relay, t.Room)
+		t.Room = relayvote.PieceID(key.Relay(), t.Room)
 		evidence.Tallies = append(evidence.Tallies, t)
 	}
 	for _, id := range named.Whole {
-		evidence.Whole = append(evidence.Whole, relayvote.PieceID(key.Relay, id))
+		evidence.Whole = append(evidence.Whole, relayvote.PieceID(key.Relay(), id))
 	}
 	return nil
 }

@@ -211,32 +211,37 @@ func TestKeptTotalsFollowARoomThatGrowsAndIsErased(t *testing.T) {
 	}
 }
 
-// At the peak, each of 24 shards has about this many rooms on 300 relays. The monitor reads 90 s at a time.
+// At the peak, each of 12 shards has about this many rooms, on 300 relays or each on its own. The monitor reads 90 s at a time.
 func BenchmarkTotals(b *testing.B) {
-	const rooms, relays, seconds, stragglers = 2000, 300, 90, 100
-	for _, kind := range []string{"in memory", "sealed"} {
-		b.Run(kind, func(b *testing.B) {
-			v := newVoting(vfs.NewMem(), command.Settings{ClusterVersion: placement.LatestClusterVersion})
-			defer func() { must(0, v.shard.Close()) }()
-			v.runTo(start + seconds*1000)
-			for room := range rooms {
-				if kind == "sealed" && room == rooms-stragglers {
-					v.seal(v.now + 500)
+	const rooms, seconds = 4000, 90
+	for _, relays := range []int{300, rooms} {
+		for _, sealedSeconds := range []int64{0, 70, seconds} {
+			b.Run(fmt.Sprint(relays, " relays/", sealedSeconds, " s sealed"), func(b *testing.B) {
+				v := newVoting(vfs.NewMem(), command.Settings{ClusterVersion: placement.LatestClusterVersion})
+				defer func() { must(0, v.shard.Close()) }()
+				v.runTo(start + seconds*1000)
+				var places []command.Address
+				for room := range rooms {
+					places = append(places, v.join(fmt.Sprint("room-", room), "s"))
 				}
-				at := v.join(fmt.Sprint("room-", room), "s")
 				for seq := range int64(seconds) {
-					v.do(reports(at, heard(seq, fmt.Sprint("r", room%relays), 0)))
-				}
-			}
-			want := relayvote.Want{Relay: relayvote.AllRelays, About: "r0", Seconds: relayvote.Seconds{First: start / 1000, Next: start/1000 + seconds}}
-			for name, pooled := range map[string]bool{"all": false, "pooled": true} {
-				b.Run(name, func(b *testing.B) {
-					for b.Loop() {
-						must(v.shard.Votes(&shard.VotesQuestion{Wants: []relayvote.Want{want}, Pooled: pooled, FoundingShards: 1}))
+					for _, room := range rand.New(rand.NewPCG(1, 1)).Perm(rooms) {
+						v.do(reports(places[room], heard(seq, fmt.Sprint("r", room%relays), 0)))
 					}
-				})
-			}
-		})
+					if seq+1 == sealedSeconds {
+						v.seal(v.now + 500)
+					}
+				}
+				want := relayvote.Want{Relay: relayvote.AllRelays, About: "r0", Seconds: relayvote.Seconds{First: start / 1000, Next: start/1000 + seconds}}
+				for name, pooled := range map[string]bool{"all": false, "pooled": true} {
+					b.Run(name, func(b *testing.B) {
+						for b.Loop() {
+							must(v.shard.Votes(&shard.VotesQuestion{Wants: []relayvote.Want{want}, Pooled: pooled, FoundingShards: 1}))
+						}
+					})
+				}
+			})
+		}
 	}
 }
 

@@ -81,6 +81,30 @@ func (ts *Totals) AddRoom(total RoomID, room Tally) {
 	}
 }
 
+// AddToRoom adds more reports of a room that has been added, with the counts that it had then.
+func (ts *Totals) AddToRoom(total RoomID, before, more Tally) {
+	more = more.Within(ts.Seconds)
+	if len(more.Counts) == 0 {
+		return
+	}
+	sums, shift := ts.sumsFrom(total, more.First), int(more.First-before.First)
+	var none Counts
+	for i := range more.Counts {
+		had, added := &none, &more.Counts[i]
+		if at := i + shift; 0 <= at && at < len(before.Counts) {
+			had = &before.Counts[at]
+		}
+		calm, fine := had[Hit]|had[Dark]|added[Hit]|added[Dark] == 0, had[Fine]+added[Fine]
+		switch {
+		case !calm || fine == 0:
+			sums[i].subtract(shareOf(*had))
+			sums[i].Add(shareOf(Counts{fine, had[Hit] + added[Hit], had[Dark] + added[Dark]}))
+		case had[Fine] == 0:
+			sums[i][spared] += shareUnits
+		}
+	}
+}
+
 // RemoveRoom takes out a room that has been added, here or to a total that AddTotal was given.
 func (ts *Totals) RemoveRoom(total RoomID, room Tally) {
 	room = room.Within(ts.Seconds)

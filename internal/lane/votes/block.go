@@ -92,11 +92,11 @@ type Counted struct {
 // ReadBlock appends what a block holds of a want.
 func ReadBlock(dst []Counted, block []byte, want relayvote.Want) ([]Counted, error) {
 	wanted := func(relay []byte) bool { return string(relay) == want.Relay }
-	err := eachTally(block, wanted, func(_ string, c Counted) {
+	err := eachTally(block, wanted, func(_ *relayID, c *Counted) {
 		c.Tally = c.Within(want.Seconds)
 		if len(c.Counts) > 0 {
 			c.Counts = slices.Clone(c.Counts)
-			dst = append(dst, c)
+			dst = append(dst, *c)
 		}
 	})
 	if err != nil {

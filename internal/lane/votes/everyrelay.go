@@ -25,39 +25,54 @@ func (b *Book) ReadEveryRelay(seconds relayvote.Seconds, lane uint64) *EveryRela
 	return all
 }
 
-// pagesAhead of the one that is read, a page is asked for. They are thousands, and seldom in the processor's cache.
+// pagesAhead of the one that is read, a page's relay is asked for, and twice as far ahead the page. They are thousands, and seldom in the processor's cache.
 const pagesAhead = 4
 
 func (d datedPage) overlaps(seconds relayvote.Seconds) bool {
 	return d.first < seconds.Next && d.first+pageSeconds > seconds.First
 }
 
+// fetch asks for the page's key, and its counts of some seconds.
+func (d datedPage) fetch(seconds relayvote.Seconds) {
+	first, last := &d.page.counts[max(seconds.First-d.first, 0)], &d.page.counts[min(seconds.Next-d.first, pageSeconds)-1]
+	prefetch.Of(&d.page.pageKey).Fetch()
+	prefetch.Span{From: prefetch.Of(first).From, To: prefetch.Of(last).To}.Fetch()
+}
+
 // eachPage visits the pages in memory that overlap some seconds, and returns the log index up to which blocks hold the rest.
 // visit must not keep the counts.
-func (b *Book) eachPage(seconds relayvote.Seconds, visit func(relay string, c Counted)) (sealed uint64) {
+func (b *Book) eachPage(seconds relayvote.Seconds, visit func(*relayID, *Counted)) (sealed uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if seconds.Len() == 0 {
+		return b.sealed
+	}
+	var c Counted
 	for _, pages := range [...][]datedPage{b.sealing, b.opened} {
 		for i, dated := range pages {
-			if next := pages[min(i+pagesAhead, len(pages)-1)]; next.overlaps(seconds) {
-				prefetch.Of(next.page).Fetch()
+			if far := pages[min(i+2*pagesAhead, len(pages)-1)]; far.overlaps(seconds) {
+				far.fetch(seconds)
 			}
-			if p := dated.page; dated.overlaps(seconds) && !relayvote.IsVoteless(p.relay.name) {
-				visit(p.relay.name, Counted{p.lane, p.tally(), p.behind})
+			if near := pages[min(i+pagesAhead, len(pages)-1)]; near.overlaps(seconds) {
+				prefetch.Of(&near.page.relay.relayID).Fetch()
+			}
+			if p := dated.page; dated.overlaps(seconds) && !p.relay.voteless {
+				c = Counted{p.lane, p.tally(), p.behind}
+				visit(&p.relay.relayID, &c)
 			}
 		}
 	}
 	return b.sealed
 }
 
-func (all *EveryRelay) add(relay string, c Counted) {
+func (all *EveryRelay) add(relay *relayID, c *Counted) {
 	if all.Lane != 0 && c.Lane != all.Lane {
 		return
 	}
 	c.Tally = c.Within(all.Seconds)
 	if len(c.Counts) > 0 {
 		c.Counts = append([]relayvote.Counts(nil), c.Counts...)
-		all.Counted[relay] = append(all.Counted[relay], c)
+		all.Counted[relay.name] = append(all.Counted[relay.name], *c)
 	}
 }
 
@@ -77,32 +92,36 @@ func (all *EveryRelay) ReadBlock(block []byte) error { return eachTally(block, a
 // anyRelay takes all but the made-up ones.
 func anyRelay(name []byte) bool { return !relayvote.IsVoteless(string(name)) }
 
-// eachTally visits a block's tallies on the relays that are wanted. visit must not keep the counts.
-func eachTally(block []byte, wanted func(relay []byte) bool, visit func(relay string, c Counted)) error {
-	var counts []relayvote.Counts
-	in := varint.NewReader(block)
-	if in.Uint() != blockVersion {
+// eachTally visits a block's tallies on the relays that are wanted. visit may change a tally, and must not keep its counts.
+func eachTally(block []byte, wanted func(relay []byte) bool, visit func(*relayID, *Counted)) error {
+	version, at := varint.At(block, 0)
+	if version != blockVersion {
 		return errBlock
 	}
-	for in.More() {
-		name, body := in.Bytes(), varint.NewReader(in.Bytes())
+	var c Counted
+	var counts []relayvote.Counts
+	for at < len(block) {
+		var name, tallies []byte
+		name, at = varint.BytesAt(block, at)
+		tallies, at = varint.BytesAt(block, at)
+		if at > len(block) {
+			return errBlock
+		}
 		if !wanted(name) {
 			continue
 		}
-		for relay := string(name); body.More(); {
-			c := Counted{Lane: body.Uint(), Tally: relayvote.ReadTally(body, counts)}
+		relay, body := new(identify(string(name))), varint.NewReader(tallies)
+		for body.More() {
+			c = Counted{Lane: body.Uint(), Tally: relayvote.ReadTally(body, counts)}
 			counts = c.Counts
 			if c.Erased {
 				c.Behind, c.Erased = body.UpTo(math.MaxInt64), false
 			}
-			visit(relay, c)
+			visit(relay, &c)
 		}
 		if body.Err() != nil {
 			return errBlock
 		}
-	}
-	if in.Err() != nil {
-		return errBlock
 	}
 	return nil
 }

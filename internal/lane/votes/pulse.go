@@ -1,32 +1,21 @@
 package votes
 
-import (
-	"slices"
+import "example.com/freezeframe/internal/diagnosis/relayvote"
 
-	"example.com/freezeframe/internal/diagnosis/relayvote"
-)
-
-// Pulse returns a rough count, for each of the seconds, of the lanes that use each relay.
-func (all *EveryRelay) Pulse() map[string][]relayvote.Result {
-	pulse, length := make(map[string][]relayvote.Result, len(all.Counted)), all.Seconds.Len()
-	var sums []relayvote.Counts
-	places := map[uint64]int{}
-	for relay, counted := range all.Counted {
-		clear(places)
-		sums = sums[:0]
-		for _, c := range counted {
-			place, known := places[c.Lane]
-			if !known {
-				place, places[c.Lane], sums = len(sums), len(sums), append(sums, make([]relayvote.Counts, length)...)
-			}
-			for i, counts := range c.Counts {
-				sums[place+int(c.First-all.Seconds.First)+i].Add(counts)
-			}
+// Pulse returns a rough count, for each of the seconds, of the lanes that use each relay. Late votes count as any other.
+func (s *LaneSums) Pulse() map[string][]relayvote.Result {
+	for i := range s.order {
+		s.order[i].late = false
+	}
+	pulse, length := make(map[string][]relayvote.Result, len(s.terms)), s.seconds.Len()
+	spare := make([]relayvote.Result, len(s.terms)*length)
+	for key, sum := range s.All() {
+		results, known := pulse[key.Relay()]
+		if !known {
+			results, spare = spare[:length:length], spare[length:]
+			pulse[key.Relay()] = results
 		}
-		pulse[relay] = make([]relayvote.Result, length)
-		for lane := range slices.Chunk(sums, length) {
-			relayvote.CountRoughly(pulse[relay], lane)
-		}
+		relayvote.CountRoughly(results[sum.First-s.seconds.First:], sum.Counts)
 	}
 	return pulse
 }

@@ -1,25 +1,26 @@
 package votes
 
 import (
-	"cmp"
+	"math"
 	"slices"
 	"unsafe"
 
 	"example.com/freezeframe/internal/diagnosis/relayvote"
+	"example.com/freezeframe/internal/lib/flatmap"
 	"example.com/freezeframe/internal/lib/varint"
 )
 
 // SealedTotals is what some blocks hold of a page of seconds, added up once for all the controls that read it. It never changes.
 //
 // A room's share of a total is not a sum of its reports. So each lane's counts are kept too, and a reader who has more of
-// a lane takes that lane's share out of the totals, and works it out again.
+// a lane works out how that changes its share.
 type SealedTotals struct {
 	// totals has every row, as if each lane were a whole room, and pool is their sum.
 	totals []sealedTotal
 	pool   []relayvote.Tally
-	// rows are in order of lane.
+	// rows are in the order of laneOnRelay.
 	rows   []sealedRow
-	relays []string
+	relays []relayID
 	coded  []byte
 	// behind has the votes that are late for some control. They are in no row.
 	behind []relayCounted
@@ -27,8 +28,8 @@ type SealedTotals struct {
 
 // sealedRow is a lane's votes on one of the relays, whose tally begins at an offset in coded.
 type sealedRow struct {
-	lane          uint64
-	relay, offset uint32
+	laneOnRelay
+	number, offset uint32
 }
 
 type sealedTotal struct {
@@ -37,7 +38,7 @@ type sealedTotal struct {
 }
 
 type relayCounted struct {
-	relay string
+	relay *relayID
 	Counted
 }
 
@@ -56,28 +57,27 @@ func PagesOver(seconds relayvote.Seconds) (pages []relayvote.Seconds) {
 func AddUpSealed(page relayvote.Seconds, eachBlock func(read func(block []byte) error) error) (*SealedTotals, error) {
 	sealed, inTime := new(SealedTotals), newSums(page, 0)
 	defer inTime.Release()
-	add := func(relay string, c Counted) {
+	add := func(relay *relayID, c *Counted) {
 		if !c.Late && c.Behind == 0 {
 			inTime.add(relay, c)
 		} else if c.Tally = c.Within(page); len(c.Counts) > 0 {
 			c.Counts = slices.Clone(c.Counts)
-			sealed.behind = append(sealed.behind, relayCounted{relay, c})
+			sealed.behind = append(sealed.behind, relayCounted{relay, *c})
 		}
 	}
 	if err := eachBlock(func(block []byte) error { return eachTally(block, anyRelay, add) }); err != nil {
 		return nil, err
 	}
-	totals, numbers := relayvote.Totals{Seconds: page}, map[string]uint32{}
+	totals, numbers := relayvote.Totals{Seconds: page}, map[flatmap.Hash]uint32{}
 	for key, tally := range inTime.All() {
-		number, known := numbers[key.Relay]
+		number, known := numbers[key.on.hash]
 		if !known {
 			number = uint32(len(sealed.relays))
-			numbers[key.Relay], sealed.relays = number, append(sealed.relays, key.Relay)
+			numbers[key.on.hash], sealed.relays = number, append(sealed.relays, *key.on)
 		}
-		sealed.rows = append(sealed.rows, sealedRow{lane: key.Lane, relay: number, offset: sealed.code(tally)})
-		totals.AddRoom(relayvote.TotalID(key.Relay), tally)
+		sealed.rows = append(sealed.rows, sealedRow{laneOnRelay{key.Lane, key.on.hash}, number, sealed.code(tally.Within(page))})
+		totals.AddRoom(key.on.total, tally)
 	}
-	slices.SortFunc(sealed.rows, func(a, b sealedRow) int { return cmp.Compare(a.lane, b.lane) })
 	tallies := totals.Tallies()
 	for _, total := range tallies {
 		sealed.totals = append(sealed.totals, sealedTotal{total.Room, sealed.code(total)})
@@ -98,7 +98,7 @@ func (t *SealedTotals) tallyAt(offset uint32, spare []relayvote.Counts) relayvot
 // Bytes is about the memory that it takes.
 func (t *SealedTotals) Bytes() int {
 	const tallyBytes = int(unsafe.Sizeof(relayCounted{}) + pageSeconds*unsafe.Sizeof(relayvote.Counts{}))
-	const relayBytes = 64
+	const relayBytes = 96
 	places := cap(t.rows)*int(unsafe.Sizeof(sealedRow{})) + cap(t.totals)*int(unsafe.Sizeof(sealedTotal{}))
 	return (len(t.pool)+len(t.behind))*tallyBytes + places + len(t.relays)*relayBytes + cap(t.coded)
 }
@@ -131,32 +131,74 @@ func (t *SealedTotals) addTo(totals *relayvote.Totals) {
 	}
 }
 
-// AddSealed adds a page of what is not in memory. Nearly all of that goes straight into totals.
-// A lane goes into the sums instead if they have more of it, or if it is one of those that are wanted apart.
-func (s *LaneSums) AddSealed(sealed *SealedTotals, totals *relayvote.Totals, apart []uint64) {
-	for _, c := range sealed.behind {
-		s.add(c.relay, c.Counted)
-	}
-	if len(sealed.rows) == 0 {
-		return
-	}
-	sealed.addTo(totals)
-	lanes := slices.Clone(apart)
-	for _, key := range s.keys {
-		lanes = append(lanes, key.Lane)
-	}
-	slices.Sort(lanes)
-	var tally relayvote.Tally
+// takeRows moves some lanes' rows from the totals to the sums. The lanes must be in order.
+func (s *LaneSums) takeRows(sealed *SealedTotals, lanes []uint64, totals *relayvote.Totals) {
+	var c Counted
 	rows := sealed.rows
 	for _, lane := range lanes {
-		for ; len(rows) > 0 && rows[0].lane <= lane; rows = rows[1:] {
-			if rows[0].lane < lane {
-				continue
-			}
-			relay := sealed.relays[rows[0].relay]
-			tally = sealed.tallyAt(rows[0].offset, tally.Counts)
-			totals.RemoveRoom(relayvote.TotalID(relay), tally)
-			s.add(relay, Counted{Lane: lane, Tally: tally})
+		for rows = rowsFrom(rows, laneOnRelay{lane: lane}); len(rows) > 0 && rows[0].lane == lane; rows = rows[1:] {
+			relay := &sealed.relays[rows[0].number]
+			c.Lane, c.Tally = lane, sealed.tallyAt(rows[0].offset, c.Counts)
+			totals.RemoveRoom(relay.total, c.Tally)
+			s.add(relay, &c)
 		}
 	}
+}
+
+// rowsFrom returns the rows that do not come before a key.
+func rowsFrom(rows []sealedRow, key laneOnRelay) []sealedRow {
+	for len(rows) > 0 && rows[0].compare(key) < 0 {
+		rows = rows[1:]
+	}
+	return rows
+}
+
+// Pieces is for the lanes that cannot go into totals, as they are not all of a room that is still there.
+type Pieces struct {
+	// Sealed lists those that have rows in a sealed page. Is tells of any other lane.
+	Sealed []uint64
+	Is     func(lane uint64) (bool, error)
+	// Take gets their sums, and those of the lanes that have late votes. It must not keep the counts.
+	Take func(SumKey, relayvote.Tally) error
+}
+
+// AddTo adds the sums to some totals, together with the sealed votes of their page, if they lie in one.
+func (s *LaneSums) AddTo(totals *relayvote.Totals, sealed *SealedTotals, pieces Pieces) error {
+	for i := range sealed.behind {
+		s.add(sealed.behind[i].relay, &sealed.behind[i].Counted)
+	}
+	sealed.addTo(totals)
+	apart := append(s.lateLanes(), pieces.Sealed...)
+	slices.Sort(apart)
+	s.takeRows(sealed, apart, totals)
+
+	lane := uint64(math.MaxUint64)
+	var isPiece bool
+	var before relayvote.Tally
+	rows := sealed.rows
+	for key, sum := range s.All() {
+		var err error
+		if key.Lane != lane {
+			lane, rows = key.Lane, rowsFrom(rows, laneOnRelay{lane: key.Lane})
+			_, isPiece = slices.BinarySearch(apart, lane)
+			if hasRows := len(rows) > 0 && rows[0].lane == lane; !isPiece && !hasRows {
+				isPiece, err = pieces.Is(lane)
+			}
+		}
+		on := laneOnRelay{lane, key.on.hash}
+		switch rows = rowsFrom(rows, on); {
+		case err != nil:
+		case isPiece:
+			err = pieces.Take(key, sum)
+		case len(rows) > 0 && rows[0].laneOnRelay == on:
+			before = sealed.tallyAt(rows[0].offset, before.Counts)
+			totals.AddToRoom(key.on.total, before, sum)
+		default:
+			totals.AddRoom(key.on.total, sum)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -32,14 +32,33 @@ func lot(t *votes.Trouble, now int64) uint64 {
 	return rand.NewPCG(uint64(t.Reports()), uint64(now)).Uint64()
 }
 
+// rankedTrouble has what orders a trouble, worked out once, as a shard sorts thousands in every round.
+type rankedTrouble struct {
+	*votes.Trouble
+	weight int
+	lot    uint64
+}
+
+func weightiestFirst(troubles []votes.Trouble, now int64) []rankedTrouble {
+	ranked := make([]rankedTrouble, len(troubles))
+	for i := range troubles {
+		t := &troubles[i]
+		ranked[i] = rankedTrouble{t, t.Weight(), lot(t, now)}
+	}
+	slices.SortFunc(ranked, func(a, b rankedTrouble) int {
+		if a.weight != b.weight {
+			return cmp.Compare(b.weight, a.weight)
+		}
+		return cmp.Compare(a.lot, b.lot)
+	})
+	return ranked
+}
+
 // Suspects lists the weightiest cases that wait to be judged, and those of them that have a provisional incident.
 func (s *Store) Suspects() (suspects []Suspect, pinned []incident.Case, _ error) {
-	troubles, logTime := s.votes.Troubles(), s.shard.LogTime()
-	slices.SortFunc(troubles, func(a, b votes.Trouble) int {
-		return cmp.Or(cmp.Compare(b.Weight(), a.Weight()), cmp.Compare(lot(&a, logTime.Now), lot(&b, logTime.Now)))
-	})
+	logTime := s.shard.LogTime()
 	places := map[bool]int{true: MostOverdue, false: mostEarly}
-	for _, t := range troubles {
+	for _, t := range weightiestFirst(s.votes.Troubles(), logTime.Now) {
 		c := incident.Case{Subject: incident.Subject{Relay: t.Key.Relay}, Slice: t.Key.Slice}
 		if c.Span().From > logTime.Now+votes.FarFuture {
 			continue // its note is about to be dropped, and an incident of it would never end
