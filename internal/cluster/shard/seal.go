@@ -44,6 +44,14 @@ func (s *Shard) fill(commit *history.Commit, c *checkpoint) error {
 	}
 	put := func(key string, v any) { commit.Put([]byte(key), cborenc.Marshal(v)) }
 	put(countersKey, &c.counters)
+	ofVotes, bytes := c.votes.Blocks(), 0
+	for i := range c.lanes {
+		bytes += len(c.lanes[i].block)
+	}
+	for _, block := range ofVotes {
+		bytes += len(block.Bytes)
+	}
+	commit.Expect(len(c.lanes)+len(ofVotes), bytes)
 	for _, l := range c.lanes {
 		job.Yield()
 		id := l.held.id
@@ -60,7 +68,8 @@ func (s *Shard) fill(commit *history.Commit, c *checkpoint) error {
 			return err
 		}
 	}
-	return putVotes(commit, c.votes)
+	put(votesKey, &c.votes.State)
+	return putVotes(commit, ofVotes)
 }
 
 func (s *Shard) removeExpired(commit *history.Commit, c *checkpoint) error {

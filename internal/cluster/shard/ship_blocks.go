@@ -11,6 +11,7 @@ import (
 
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/sleep"
 	"example.com/freezeframe/internal/lib/varint"
 	"example.com/freezeframe/internal/storage/history"
 )
@@ -138,17 +139,27 @@ func (s *Shard) findBlocks(c *checkpoint) error {
 		reports += l.stretch.Reports()
 	}
 	var own []byte
-	coder := blockCoder{progress: func(int) {}}
+	raiseCeiling := func(int) {}
 	if c.shipment != nil {
 		defer close(c.shipment.ready)
-		coder.progress = s.paceByCoding(c.bytes, reports)
+		raiseCeiling = s.paceByCoding(c.bytes, reports)
 		defer s.sealer.ceiling.Store(0)
 		own = make([]byte, 0, int(s.sealer.reportBytes*1.1*float64(reports)))
 	} else if reports > 0 {
 		fetched = s.fetchBlocks(c)
 	}
-	coder.job = s.opt.Sealing.Start()
-	defer coder.job.Stop()
+	coder, coded, began := blockCoder{job: s.opt.Sealing.Start()}, 0, time.Now()
+	defer func() { coder.job.Stop() }()
+	coder.progress = func(more int) {
+		raiseCeiling(more)
+		coded += more
+		done := float64(coded) / float64(reports)
+		if rest := c.spread.restAt(done, time.Since(began)); rest > 0 && s.mayRest(c.bytes, done) {
+			coder.job.Stop()
+			sleep.For(s.closing, rest)
+			c.spread.rested, coder.job = c.spread.rested+rest, s.opt.Sealing.Start()
+		}
+	}
 	for i := range c.lanes {
 		coder.job.Yield()
 		l := &c.lanes[i]

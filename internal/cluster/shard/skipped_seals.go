@@ -2,10 +2,14 @@ package shard
 
 import "time"
 
-// mostSkipped is the most periods in a row that pass without a seal.
-const mostSkipped = 4
+const (
+	// mostSkipped is the most periods in a row that pass without a seal.
+	mostSkipped = 4
+	// From crowdedFrom sessions, a shard's seal takes most of a second. One of two periods costs a quarter less than two of one.
+	crowdedFrom = 20_000
+)
 
-// skipping lets periods pass without a seal while seals are slow or tickets wait, and reports take little memory.
+// skipping lets periods pass without a seal while reports take little memory, and the shard is crowded, seals are slow or tickets wait.
 //
 // Much of a seal's cost is by session and not by report, so a starved node would otherwise do little else, and its followers would
 // still be sealing at the next cut. A stretch grows only as large as one of a single period is when all is well, so memory does not.
@@ -14,6 +18,7 @@ type skipping struct {
 	highest, room    float64
 	allowed, skipped int
 	before           int // the stretch's bytes at the last skip
+	crowded          bool
 }
 
 // cut notes a stretch of so many bytes of reports, in lanes of so many sessions.
@@ -22,7 +27,7 @@ func (k *skipping) cut(bytes, sessions int, length, period time.Duration) {
 	k.highest = max(float64(bytes)*period.Seconds()/max(length, period, 1).Seconds(), kept*k.highest)
 	// A crowd that has been too large since it joined has never had a good period. Each of its sessions would send one report a second.
 	k.room = max(k.highest, float64(sessions)*usualPartBytes*period.Seconds())
-	k.allowed, k.skipped, k.before = 0, 0, 0
+	k.allowed, k.skipped, k.before, k.crowded = 0, 0, 0, sessions >= crowdedFrom
 }
 
 // sealed allows one skip for each quarter of a period that the seal took.
@@ -30,9 +35,17 @@ func (k *skipping) sealed(took, period time.Duration) {
 	k.allowed = min(int(4*took/max(1, period)), mostSkipped)
 }
 
-// giveWay allows a skip for the sake of tickets. That puts work off past a storm's peak, and one seal of two periods costs
-// about a quarter less than two. A second skip would gain less, and make a longer burst.
+// giveWay allows a skip for the sake of tickets, which puts work off past a storm's peak. A second would gain less, and make a longer burst.
 func (k *skipping) giveWay() { k.allowed = max(k.allowed, 1) }
+
+// alternate has a crowded shard skip every other period. Neighbouring shards take turns, so that the work stays even.
+// It reports whether the period's end counts at all, which it does not soon after a seal that was due by its size.
+func (k *skipping) alternate(shard uint32, period int64, sinceCut, length time.Duration) (counts bool) {
+	if k.crowded && (period+int64(shard))%2 == 0 {
+		k.allowed = max(k.allowed, 1)
+	}
+	return !k.crowded || sinceCut > length*3/4
+}
 
 // due reports whether a stretch of so many bytes should be sealed now, given whether a period has ended.
 func (k *skipping) due(bytes int, ended bool) bool {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -76,5 +77,47 @@ func TestASealGivesWayToTicketsOnlyWithinItsRoom(t *testing.T) {
 		if skipped := !k.due(bytes, true); skipped != wantSkip {
 			t.Errorf("a period of %d bytes is skipped: %t, want %t", bytes, skipped, wantSkip)
 		}
+	}
+}
+
+func TestCrowdedShardsTakeTurnsToSealEveryOtherPeriod(t *testing.T) {
+	const period = 10 * time.Second
+	for name, c := range map[string]struct {
+		shard            uint32
+		sessions, report int
+		want             []int64
+	}{
+		"a few sessions":          {0, crowdedFrom - 1, usualPartBytes / 4, []int64{1, 2, 3, 4, 5, 6}},
+		"a crowd":                 {0, crowdedFrom, usualPartBytes / 4, []int64{1, 3, 5}},
+		"its neighbour":           {1, crowdedFrom, usualPartBytes / 4, []int64{2, 4, 6}},
+		"a crowd that sends each": {0, crowdedFrom, usualPartBytes, []int64{1, 2, 3, 4, 5, 6}},
+	} {
+		var k skipping
+		var sealed []int64
+		each, periods := c.sessions*10*c.report, 0
+		k.cut(each, c.sessions, period, period)
+		for number := int64(1); number <= 6; number++ {
+			periods++
+			length := time.Duration(periods) * period
+			if k.due(periods*each, k.alternate(c.shard, number, length, period)) {
+				k.cut(periods*each, c.sessions, length, period)
+				sealed, periods = append(sealed, number), 0
+			}
+		}
+		if !slices.Equal(sealed, c.want) {
+			t.Errorf("%s: it seals after the periods %v, want %v", name, sealed, c.want)
+		}
+	}
+}
+
+func TestACrowdedShardDoesNotSealAgainJustAfterItWasFull(t *testing.T) {
+	const period = 10 * time.Second
+	var k skipping
+	k.cut(1000, crowdedFrom, 2*period-time.Second, period)
+	if k.due(50, k.alternate(0, 1, time.Second, period)) || k.due(550, k.alternate(0, 2, period+time.Second, period)) {
+		t.Errorf("it seals early: %+v", k)
+	}
+	if !k.due(1050, k.alternate(0, 3, 2*period+time.Second, period)) {
+		t.Errorf("it does not seal at its next turn: %+v", k)
 	}
 }

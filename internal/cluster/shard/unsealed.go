@@ -88,17 +88,21 @@ func (s *Shard) addWindows(l *lane.Lane, mostBytes int) {
 	}
 }
 
-// paceByCoding sets the ceiling for a seal of so many bytes and reports. It returns the function that raises it as they are coded.
+// roomBeside returns how many bytes of reports a leader admits while it codes a seal, of which a share is done.
 //
 // A starved node takes a minute over a seal. If it let the whole quarter in at once, it would then save nothing until the seal's end.
-func (s *Shard) paceByCoding(bytes, reports int) (progress func(reports int)) {
+func (s *Shard) roomBeside(done float64) int64 {
 	// This part of the quarter is let in at once, so that a seal which keeps up holds nobody back.
 	const headStart = 0.25
-	quarter, coded := float64(s.share()/4), 0
+	return int64(float64(s.share()/4) * (headStart + (1-headStart)*done))
+}
+
+// paceByCoding sets the ceiling for a seal of so many bytes and reports. It returns the function that raises it as they are coded.
+func (s *Shard) paceByCoding(bytes, reports int) (progress func(reports int)) {
+	coded := 0
 	progress = func(more int) {
 		coded += more
-		done := float64(coded) / float64(max(reports, 1))
-		s.sealer.ceiling.Store(int64(bytes) + int64(quarter*(headStart+(1-headStart)*done)))
+		s.sealer.ceiling.Store(int64(bytes) + s.roomBeside(float64(coded)/float64(max(reports, 1))))
 	}
 	progress(0)
 	return progress

@@ -141,3 +141,23 @@ func TestAnyTotalsGiveAChance(t *testing.T) {
 		}
 	}
 }
+
+func TestRelaysThatShowTheSameWeighAsEachByItself(t *testing.T) {
+	reads, episode := Seconds{Next: 50}, Seconds{First: 30, Next: 42}
+	for seed := range uint64(40) {
+		rng := rand.New(rand.NewPCG(seed, 1))
+		relays := 1 + rng.IntN(200)
+		s := surveyOf("r0", AddUp(ordinaryFleet(rng, relays, 2*relays, reads, episode), reads), reads, episode)
+		together, apart := trialOf(s), trialOf(s)
+		apart.witnesses = nil
+		for _, w := range together.witnesses {
+			alike := w.alike
+			w.alike = 1
+			apart.witnesses = append(apart.witnesses, slices.Repeat([]witness{w}, alike)...)
+		}
+		got, want := together.chanceOfProvider(anyFleet), apart.chanceOfProvider(anyFleet)
+		if len(apart.witnesses) != len(s.others) || !(math.Abs(got-want) <= 1e-9*want) {
+			t.Errorf("seed %d: %d relays give %v, and %d witnesses %v", seed, len(s.others), got, len(apart.witnesses), want)
+		}
+	}
+}

@@ -27,6 +27,12 @@ func (s *Store) NewCommit(index uint64) *Commit {
 	return &Commit{store: s, index: index, dropped: map[uint64]int64{}}
 }
 
+// Expect makes room for so many blocks, of so many bytes in all.
+func (c *Commit) Expect(blocks, bytes int) {
+	c.batch.blocks = slices.Grow(c.batch.blocks, blocks)
+	c.batch.paged = slices.Grow(c.batch.paged, pagedBytes(bytes)+blocks*pagedBytes(1))
+}
+
 // AddBlock adds a lane's block of so many reports, whose corrected ends lie in ends. Lanes must ascend. It copies the block.
 func (c *Commit) AddBlock(lane uint64, ends clock.Span, reports int, block Coded) error {
 	if n := len(c.batch.blocks); n > 0 && lane <= c.batch.blocks[n-1].Lane {
