@@ -142,6 +142,9 @@ func readIndex(replies []reply) uint64 {
 	return index
 }
 
+// ordering is order or ownFirst.
+type ordering = func(*quorumRead) map[uint32][]string
+
 // order returns each shard's copies in the order in which to ask them.
 func (p *quorumRead) order() map[uint32][]string {
 	order, quick := map[uint32][]string{}, map[uint32][]string{}
