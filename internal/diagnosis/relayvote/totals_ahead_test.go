@@ -1,6 +1,8 @@
 package relayvote
 
 import (
+	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 )
