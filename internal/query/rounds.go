@@ -171,10 +171,22 @@ func (d *Service) roomFor(ctx context.Context, h *hearing, memory *account.Memor
 }
 
 func (s staging) Round(q rules.Question) (rules.Answer, error) {
+	answer, err := s.foreseen.Round(q)
 	if q.Sampled == nil && !s.holds(q.People, q.Ends) {
-		s.note(q.People)
+		s.note(withoutViewers(q.People, answer.Accounts))
 	}
-	return s.foreseen.Round(q)
+	return answer, err
+}
+
+// withoutViewers leaves out those who only watch. An observation reads a few as witnesses, and no other ticket needs them.
+func withoutViewers(participants []string, accounts []account.Account) []string {
+	watches, sends := map[string]bool{}, map[string]bool{}
+	for _, a := range accounts {
+		who := a.Session.Participant
+		watches[who] = watches[who] || len(a.Reports) > 0
+		sends[who] = sends[who] || slices.ContainsFunc(a.Reports, func(r account.Placed) bool { return len(r.Sent) > 0 })
+	}
+	return slices.DeleteFunc(slices.Clone(participants), func(who string) bool { return watches[who] && !sends[who] })
 }
 
 // audience is how many sessions reported in an average second of the span. Like a finding, it follows from the reports alone.

@@ -171,7 +171,6 @@ func (l *seriesLoad) unread() (slots []uint32) {
 func (v *view) loadSeries(l *seriesLoad) (err error) {
 	s := v.shard
 	var projector account.Projector
-	var scratch []byte
 	entries := 0
 	add := func(e *history.Entry) error {
 		if entries++; entries%heedEvery == 0 && v.givenUp() != nil {
@@ -185,8 +184,7 @@ func (v *view) loadSeries(l *seriesLoad) (err error) {
 		if l.projected {
 			row.Layout, row.Bytes = projector.Decoded(e.Layout, e.Row)
 		} else {
-			scratch = e.Row.Append(scratch[:0])
-			row.Bytes = slices.Clone(scratch)
+			row.Bytes = projector.Whole(e.Row)
 		}
 		if r.ends.Contains(e.At.End) && r.tracks.Add(int64(tracksOf(&row))) > maxAccountTracks {
 			v.floods.Store(e.Slot, true)

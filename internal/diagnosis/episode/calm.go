@@ -5,6 +5,7 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/symptom"
 	"example.com/freezeframe/internal/lane/clock"
+	"example.com/freezeframe/internal/lib/slab"
 	"example.com/freezeframe/report"
 )
 
@@ -89,8 +90,8 @@ func (v *viewing) skipCalm(margin int) (kept int) {
 }
 
 // read makes the samples. A stream that stays slower than it was never gets a new baseline, so there calm is not healthy, and all are kept.
-func (v *viewing) read(margin int) {
-	v.samples = make([]sample, 0, v.skipCalm(margin))
+func (v *viewing) read(margin int, memory *slab.Slab[sample]) {
+	v.samples = memory.Take(v.skipCalm(margin))[:0]
 	resumed := false
 	for i := range v.entries {
 		e := &v.entries[i]
@@ -108,7 +109,7 @@ func (v *viewing) read(margin int) {
 	}
 	if !v.learnUsual() {
 		v.away, v.starting, v.connectsBy = nil, nil, 0
-		v.read(len(v.entries))
+		v.read(len(v.entries), memory)
 	}
 }
 

@@ -98,7 +98,7 @@ func TestSkippingCalmSamplesChangesNothing(t *testing.T) {
 		if seed%4 == 0 {
 			from = nil
 		}
-		thin, whole := viewingsOf(&viewer), readViewings(&viewer, len(viewer.Reports))
+		thin, whole := viewingsOf(&viewer), readViewings(&viewer, len(viewer.Reports), nil)
 		for _, v := range thin {
 			all, skips = all+len(v.entries), skips+len(v.entries)-len(v.samples)
 		}

@@ -14,8 +14,13 @@ import (
 // edgeLosses returns what measured viewings lost in a span as their session began or ended.
 func edgeLosses(viewings []*viewing, span clock.Span) (losses []Loss) {
 	for _, v := range viewings {
+		last := &v.account.Reports[len(v.account.Reports)-1]
 		for i := range v.samples {
-			if l := v.lostAtEdge(&v.samples[i]); l.LostMs > 0 && l.Span.Overlaps(span) {
+			b := &v.samples[i]
+			if atEdge := b.report.Seq <= 1 || last.Last.On() && b.report.Seq >= last.Seq-1; !atEdge {
+				continue
+			}
+			if l := v.lostAtEdge(b); l.LostMs > 0 && l.Span.Overlaps(span) {
 				losses = append(losses, l)
 			}
 		}
@@ -23,13 +28,11 @@ func edgeLosses(viewings []*viewing, span clock.Span) (losses []Loss) {
 	return losses
 }
 
-// lostAtEdge returns what a sample lost, if it is one of its session's first two or last two.
+// lostAtEdge returns what a sample lost that is one of its session's first two or last two.
 func (v *viewing) lostAtEdge(b *sample) Loss {
-	l, last := Loss{Stream: v.Stream, Span: b.span, LostMs: b.lostMs, AtEdge: true}, &v.account.Reports[len(v.account.Reports)-1]
+	l := Loss{Stream: v.Stream, Span: b.span, LostMs: b.lostMs, AtEdge: true}
 	first := b.report.Seq <= 1
 	switch {
-	case !first && (!last.Last.On() || b.report.Seq < last.Seq-1):
-		return Loss{}
 	case b.Loss() == symptom.Lossy && b.Kind == report.Audio:
 		l.LostMs = max(l.LostMs, b.Dur*b.LossPercent()/100)
 	// A first picture takes its time, and first speech comes ragged. But neither books a freeze, or invents speech for want of any packet.

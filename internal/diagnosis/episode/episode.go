@@ -146,7 +146,6 @@ func (v *viewing) appendLosses(losses []Loss, doubtful bool) []Loss {
 		if (v.doubtful.Overlap(run[0].span) > 0) != doubtful {
 			return
 		}
-		losses = slices.Grow(losses, len(run))
 		for i := range run {
 			b, span := &run[i], run[i].span
 			switch {
@@ -189,7 +188,13 @@ func touched(viewings []*viewing, counts func(*sample) bool) spans {
 }
 
 func cluster(viewings []*viewing, doubtful bool) (episodes []*Episode) {
-	var losses []Loss
+	most := 0
+	for _, v := range viewings {
+		if !doubtful || len(v.doubtful) > 0 {
+			v.eachRun(func(run []sample) { most += len(run) })
+		}
+	}
+	losses := make([]Loss, 0, most)
 	for _, v := range viewings {
 		losses = v.appendLosses(losses, doubtful)
 	}

@@ -70,6 +70,7 @@ type Search struct {
 	// suffering has the answers to the moments that were asked ahead of need.
 	suffering  []foreseenMoment
 	unreported *unreported
+	memory     *memory
 }
 
 // NewSearch starts a search for one person's episodes or, with none named, for the room's.
@@ -121,9 +122,11 @@ func (q *Search) findAsViewer(audienceNext bool) (err error) {
 	maps.Copy(q.Senders, sendersOf(q.Accounts))
 	sessions := make([][]*viewing, len(q.Accounts))
 	neighbours := make([]*pendingGrid, len(q.Accounts))
-	var suspected []Loss
+	q.memory = memories.Get().(*memory)
+	suspected := q.memory.suspected[:0]
+	defer func() { q.memory.suspected = suspected }()
 	for i := range q.Accounts {
-		sessions[i], neighbours[i] = viewingsOf(&q.Accounts[i]), q.askNeighbours(&q.Accounts[i], &suspected)
+		sessions[i], neighbours[i] = readViewings(&q.Accounts[i], calmMargin, &q.memory.samples), q.askNeighbours(&q.Accounts[i], &suspected)
 		for _, v := range sessions[i] {
 			if err := q.Late(); err != nil {
 				return err

@@ -113,8 +113,18 @@ func (s *Sender) streams(span clock.Span) (streams []window.Stream) {
 	return streams
 }
 
-func sentIn(r *account.Placed, track string) *report.Sent {
-	return firstLive(r, func(t *report.Sent) bool { return t.Track == track })
+// sentIn is firstLive for an id. It has a loop of its own, as each of a sender's passes calls it for every report.
+func sentIn(r *account.Placed, track string) (found *report.Sent) {
+	for i := range r.Sent {
+		switch t := &r.Sent[i]; {
+		case t.Track != track:
+		case !t.Muted.On():
+			return t
+		case found == nil:
+			found = t
+		}
+	}
+	return found
 }
 
 // firstLive returns a sent track that passes the test, and one that is on if there is any. A client that publishes a track anew may still list the old one, as muted.

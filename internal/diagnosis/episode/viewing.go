@@ -11,6 +11,7 @@ import (
 	"example.com/freezeframe/internal/lane/account"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/internal/lib/slab"
 	"example.com/freezeframe/report"
 )
 
@@ -88,9 +89,10 @@ type viewing struct {
 }
 
 // viewingsOf reads an account stream by stream.
-func viewingsOf(a *account.Account) []*viewing { return readViewings(a, calmMargin) }
+func viewingsOf(a *account.Account) []*viewing { return readViewings(a, calmMargin, nil) }
 
-func readViewings(a *account.Account, margin int) (all []*viewing) {
+// readViewings takes the samples' memory from a slab, which may be nil.
+func readViewings(a *account.Account, margin int, memory *slab.Slab[sample]) (all []*viewing) {
 	// Space is set aside for the first streams only, as a client may use new ids in every report.
 	const usualSamples, usualStreams = 4000, 128
 	var byPlace [usualStreams]*viewing // as in the report before, which spares the map
@@ -121,7 +123,7 @@ func readViewings(a *account.Account, margin int) (all []*viewing) {
 	}
 	all = slices.SortedFunc(maps.Values(byStream), func(a, b *viewing) int { return a.Compare(b.Stream) })
 	for _, v := range all {
-		v.read(margin)
+		v.read(margin, memory)
 	}
 	findDips(all)
 	noteAbsences(a, all)

@@ -3,6 +3,7 @@ package account
 import (
 	"sync"
 
+	"example.com/freezeframe/internal/lib/slab"
 	"example.com/freezeframe/report"
 )
 
@@ -13,9 +14,9 @@ const mostKeptTracks = 24 << 10
 // ticket would allocate. It is safe for concurrent use. A nil one takes each report's memory from the heap.
 type Memory struct {
 	mu       sync.Mutex
-	reports  slab[Placed]
-	sent     slab[report.Sent]
-	received slab[report.Received]
+	reports  slab.Slab[Placed]
+	sent     slab.Slab[report.Sent]
+	received slab.Slab[report.Received]
 }
 
 var memories = sync.Pool{New: func() any { return new(Memory) }}
@@ -25,8 +26,7 @@ func NewMemory() *Memory { return memories.Get().(*Memory) }
 
 // Release ends the life of all the reports that were unpacked into it. Their strings stay valid.
 func (m *Memory) Release() {
-	if len(m.reports.all)+len(m.sent.all)+len(m.received.all) <= mostKeptTracks {
-		m.reports.used, m.sent.used, m.received.used = 0, 0, 0
+	if m.reports.Reset()+m.sent.Reset()+m.received.Reset() <= mostKeptTracks {
 		memories.Put(m)
 	}
 }
@@ -38,19 +38,5 @@ func (m *Memory) take(reports, sent, received int) ([]Placed, []report.Sent, []r
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.reports.take(reports), m.sent.take(sent), m.received.take(received)
-}
-
-type slab[T any] struct {
-	all  []T
-	used int
-}
-
-func (s *slab[T]) take(n int) []T {
-	if s.used+n > len(s.all) {
-		// The next question may need as much as this one has so far.
-		s.all, s.used = make([]T, min(s.used, mostKeptTracks)+n), 0
-	}
-	s.used += n
-	return s.all[s.used-n : s.used : s.used]
+	return m.reports.Take(reports), m.sent.Take(sent), m.received.Take(received)
 }

@@ -60,8 +60,13 @@ func (p *Projector) Decoded(layout *report.Layout, row *report.Row) (*report.Lay
 		}
 		layout, row = to.layout, &p.out
 	}
+	return layout, p.Whole(row)
+}
+
+// Whole returns the bytes of a row that is not cut.
+func (p *Projector) Whole(row *report.Row) []byte {
 	const usualHeadBytes = 64
-	return layout, p.keep(row.Append(p.spare(usualHeadBytes + 2*len(row.Values))))
+	return p.keep(row.Append(p.spare(usualHeadBytes + 2*len(row.Values))))
 }
 
 // spare and keep give many rows one allocation.

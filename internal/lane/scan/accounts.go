@@ -121,12 +121,11 @@ func (as Accounts) size() (n int) {
 	return n
 }
 
-// UnmarshalBinary reads what MarshalBinary wrote.
+// UnmarshalBinary reads what MarshalBinary wrote. It leaves the rows as they are, as a lane has checked them, and most are never unpacked.
 func (as *Accounts) UnmarshalBinary(b []byte) (err error) {
 	*as = nil
 	in := varint.NewReader(slices.Clone(b))
 	var layout *report.Layout
-	var row report.Row
 	layouts := map[string]*report.Layout{}
 	for in.More() {
 		a := Packed{Session: report.Session{
@@ -142,11 +141,10 @@ func (as *Accounts) UnmarshalBinary(b []byte) (err error) {
 					layouts[string(changed)] = layout
 				}
 			}
-			bytes := in.Bytes()
-			if err != nil || layout == nil || row.Decode(bytes, layout.Columns) != nil {
+			if err != nil || layout == nil {
 				return errAccounts
 			}
-			a.Rows = append(a.Rows, account.Row{Layout: layout, Bytes: bytes, At: clock.Placement{End: in.Int(), Err: int32(in.Int())}})
+			a.Rows = append(a.Rows, account.Row{Layout: layout, Bytes: in.Bytes(), At: clock.Placement{End: in.Int(), Err: int32(in.Int())}})
 		}
 		*as = append(*as, a)
 	}

@@ -68,7 +68,6 @@ func FuzzAccounts(f *testing.F) {
 		if first.UnmarshalBinary(encoded) != nil {
 			return
 		}
-		first.Unpack()
 		again, _ := first.MarshalBinary()
 		if err := second.UnmarshalBinary(again); err != nil || !cmp.Equal(first, second) {
 			t.Fatalf("%v\n%s", err, cmp.Diff(first, second))
