@@ -164,12 +164,18 @@ func (q *Search) bySendersLine(s *Episode, arrival contrast) (line, queue contra
 	}
 	with := unite(troubled).bridge(checkGapMs)
 	// A sender who is cut off hears of no loss either, so in an outage it takes answers to their checks.
-	well := unite(lossless).bridge(VagueErrMs).minus(unite(untold)).minus(arrival.with.widen(report.DefaultDur).minus(unite(answered).bridge(checkGapMs)))
+	well := unite(lossless).bridge(VagueErrMs).minus(unite(untold)).minus(unanswered(arrival.with, unite(answered)))
 	// A round trip goes stale in an outage, and the checks that were held up are answered as it ends.
 	stale := arrival.with.widen(checkGapMs / 2)
 	queue.with = unite(queued).bridge(checkGapMs).minus(stale)
 	queue.without = unite(prompt).bridge(VagueErrMs).minus(unite(queued).widen(checkGapMs / 2)).minus(stale)
 	return contrast{with, well.minus(with.widen(switchMs))}, queue
+}
+
+// unanswered returns the times about some outages in which no answers show that a line worked. Those on either side of a short one show nothing of it.
+func unanswered(outages, answered spans) spans {
+	silent := slices.DeleteFunc(slices.Clone(outages), func(outage clock.Span) bool { return answered.Overlap(outage) >= report.DefaultDur/2 })
+	return unite(slices.Concat(outages.widen(report.DefaultDur).minus(answered.bridge(checkGapMs)), silent.widen(report.DefaultDur)))
 }
 
 // bookedOutages returns the times in which none of the sender's speech reached their relay. An outage is booked at once,

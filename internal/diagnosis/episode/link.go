@@ -151,7 +151,7 @@ func (p *phases) link(a *account.Account, span clock.Span) Link {
 		}
 	}
 	l.CountsChecks = len(p.usual) > 0 && p.usual[0].Responses.Known()
-	l.UsualRTT = stat.Median(usual)
+	l.UsualRTT = usualRTT(usual)
 	if l.Arrived && l.UsualRTT > 0 {
 		// The new relay may be further away, and that is no queue.
 		there := slices.DeleteFunc(slices.Clone(a.Reports), func(r account.Placed) bool { return r.Relay != l.Relay })
@@ -168,6 +168,23 @@ func (p *phases) link(a *account.Account, span clock.Span) Link {
 	l.TimerLate = p.timerRanLate()
 	return l
 }
+
+// usualRTT is the median of some round trips, which are in order. A fault that comes in bouts may have raised most of them.
+// So if they came down again at some time, it is the median of the prompt ones.
+func usualRTT(trips []int64) int64 {
+	median := stat.Median(trips)
+	if len(trips) == 0 || !raised(slices.Min(trips), median) {
+		return median
+	}
+	waited := func(rtt int64) bool { return raised(slices.Min(trips), rtt) }
+	sinceFirstWait := slices.Clone(trips[slices.IndexFunc(trips, waited):])
+	if prompt := slices.DeleteFunc(sinceFirstWait, waited); len(prompt) > 0 {
+		return stat.Median(prompt)
+	}
+	return median
+}
+
+func raised(usual, rtt int64) bool { return (&Link{UsualRTT: usual, RTT: rtt}).Delayed() }
 
 // timerRanLate reports whether most of the span lies in reports that took much longer than usual: at least two, or one hang.
 // A timer on a fixed grid follows each long interval with a short one, whose time counts with it.

@@ -56,6 +56,9 @@ func (s *Episode) ViewersLink() PeerLink { return peerLinkOf(s.Viewer, s.CoreSpa
 // Reports returns those of the peer that were read: of the episode, and of the time before it.
 func (p *PeerLink) Reports() []account.Placed { return p.account.Reports }
 
+// WaitedAlready reports whether the peer's round trip had risen before the episode. That it rose no further then shows nothing.
+func (p *PeerLink) WaitedAlready() bool { return raised(leastRTT(p.account), p.UsualRTT) }
+
 // NeverConnected reports whether the peer's connection was still to be made.
 func (p *PeerLink) NeverConnected() bool { return NeverConnected(p.account, p.span) }
 

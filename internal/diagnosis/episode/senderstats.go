@@ -498,6 +498,10 @@ func (s *Episode) StatsOf(from *Sender, span clock.Span) SenderStats {
 	said := s.ofTroubledDevice(from, func(device *Sender) SenderStats {
 		return device.Stats(span, blur, outage, s.Cut, s.Midway || s.HiddenStart)
 	})
+	if outage && from != nil && said.Session.Participant == s.From {
+		sending := slices.IndexFunc(from.accounts, func(a *account.Account) bool { return &a.Session == said.Session })
+		said.Answers = s.answersInBouts(from.accounts[sending], span, blur, said.Answers)
+	}
 	if s.Coarse {
 		// The loss may lie anywhere in a long report, so only an account of all of it clears the sender.
 		said.Complete = said.Complete && from.ReportedOn(span) && from.ReportedOn(clock.Span{From: span.To - LongMs, To: span.To})
@@ -510,4 +514,15 @@ func (s *Episode) StatsOf(from *Sender, span clock.Span) SenderStats {
 	// Loss is a share of the packets sent while it lasted, however vaguely that is placed.
 	said.LossPercent = min(100, said.LossPercent*(span.Length()+2*blur)/max(1, lasted.Length()))
 	return said
+}
+
+// answersInBouts returns a sender's answers in only the times of a span in which nothing came, if it had lulls, and otherwise all of them.
+// A line that fails again and again carries the checks in between.
+func (s *Episode) answersInBouts(a *account.Account, span clock.Span, blur int64, all Answers) Answers {
+	dark := s.arrival().with.within(spans{span})
+	if len(dark) == 0 || span.Length()-dark.Overlap(span) <= LullMs {
+		return all
+	}
+	dark = dark.widen(-blur)
+	return answersOf(a, span, func(r *account.Placed) bool { return dark.Overlap(r.Interval()) == r.Interval().Length() })
 }

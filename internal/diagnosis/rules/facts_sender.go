@@ -23,7 +23,7 @@ func senderLostPackets(f *facts) bool { return !f.relaysLoss && f.sender.LossExp
 // Speech is not resent, so a loss there would show in full.
 func sendersLossIsStray(f *facts) bool {
 	s := &f.sender
-	return s.Complete && s.HasVoice && !f.Outage && s.LossPercent < strayLossPercent && strayShare*s.LossPercent < f.LossPercent && !s.Queued() && !s.BackedOff && !s.Throttled
+	return s.Complete && s.HasVoice && !f.Outage && s.LossPercent < strayLossPercent && strayShare*s.LossPercent < f.LossPercent && senderUnmoved(f)
 }
 
 func senderLostHeavily(f *facts) bool {

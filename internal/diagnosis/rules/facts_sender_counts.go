@@ -24,6 +24,12 @@ func lossMayBeMirrored(f *facts) bool {
 	return s.PictureUntouched && !s.Resent || s.LostOnly(report.Audio) && viewersLostPicture(f)
 }
 
+// lostAsIfRepairedOnTheWayIn: the viewers on several relays lost the speech, and got the picture's packets late, while the sender's relay served them others.
+// That is what a relay makes of an uplink's loss if it counts only what it could not repair. No listener's loss reaches the other relays.
+func lostAsIfRepairedOnTheWayIn(f *facts) bool {
+	return everybodyHit(f) && hitOnSeveralRelays(f) && sendersRelayServedOthers(f) && !viewersLostPicture(f)
+}
+
 // senderUnmoved: it neither cut back nor waited, as it does on a bad uplink.
 func senderUnmoved(f *facts) bool {
 	s := &f.sender
@@ -46,15 +52,16 @@ func viewersLostPicture(f *facts) bool {
 }
 
 // sendersLossIsAListeners: witnesses got whole what the sender is said to have lost.
-// One is enough if the count looks mirrored. Otherwise they must outnumber those who were hit, as a few clients report falsely.
+// If the count looks mirrored, one in a hundred is enough. Otherwise they must outnumber those who were hit, as a few clients report falsely.
 func sendersLossIsAListeners(f *facts) bool {
+	const falseWitnessShare = 100
 	s := &f.sender
 	if s.LossPercent == 0 || s.Queued() {
 		return false
 	}
 	whole, troubled := f.wholeAndTroubled()
 	switch {
-	case whole == 0:
+	case falseWitnessShare*whole < troubled || whole == 0:
 		// Nobody shows how far the stream got, but the picture's packets that the viewer lacks did reach the relay.
 		// If the viewer's own packets were lost too, the relay may be losing everybody's, and repairing the picture's.
 		return f.Viewer != nil && !viewerLostOwnPackets(f) && s.PictureUntouched && lossMayBeMirrored(f) && viewersLostPicture(f)

@@ -288,7 +288,7 @@ func (f *facts) delaysOn(relay string) (v votes) {
 		case p.TimerLate || p.UsualRTT == 0:
 		case f.sharesDelay(&p):
 			v.hit++
-		default:
+		case !p.WaitedAlready():
 			v.spared++
 		}
 	}

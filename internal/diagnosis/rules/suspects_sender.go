@@ -91,7 +91,7 @@ var sendersRelaySuspect = suspect{part: sendersRelay, marks: []mark{
 	{"nothing-lost-yet", ruleUplinkOrRelay, uplink, hidden(not(senderLostPackets), anyOf(
 		allOf(unfinished, not(capShows), anyOf(allOf(outage, severalLostAnotherSender), allOf(not(severalHit), senderLostOthers))),
 		allOf(not(senderClean), not(senderBackedOff), anyOf(justBegun, allOf(heldNotLost, not(senderQueued))))))},
-	{"loss-may-be-mirrored", ruleMirrored, uplink, seen(lossMayBeMirrored, not(speechOnly))},
+	{"loss-may-be-mirrored", ruleMirrored, uplink, seen(lossMayBeMirrored, not(speechOnly), not(lostAsIfRepairedOnTheWayIn))},
 	{"its-viewers-lost-touch", ruleSenderApart, uplink, seen(outage, not(sendersRelayServedOthers), not(otherRoomsClearSendersRelay), peersLostTouch)},
 	{"nobody-was-answered", ruleNobodyAnswered, uplink, seen(not(sendersRelayServedOthers), anyOf(allOf(outage, senderUnanswered, allPeersCutOff), allConnectionsWereDown))},
 	{"dropped-only-bursts", ruleBursts, uplink, seen(senderLostOnlyBursts, anyOf(neighbourLostOnlyBursts, sendersRelaysRoomsSuffered))},
