@@ -36,13 +36,16 @@ func senderStoppedWithIt(f *facts) bool {
 // A loss shows in an account's first seconds, so that is all that is asked of it as a rule. These are not the shared fault's first seconds.
 func accountStopsBeforeWitnesses(f *facts) bool {
 	from := f.search.Senders[f.From]
-	if !f.sender.Complete || from.ReportedOn(f.CoreSpan()) {
+	if !f.sender.Complete {
 		return false
+	}
+	if onset, known := f.group.Onset(); known {
+		toldBy := min(onset+lingersMs, f.CoreSpan().To+stoppedWithinMs)
+		return onset > f.CoreSpan().From+report.DefaultDur && !from.ReportedOn(clock.Instant(toldBy))
 	}
 	fates := f.fates(f.From, anywhere)
 	mostHitLater := fates[window.Later] > fates[window.Together]+fates[window.Already]+fates[window.Clean]
-	onset, known := f.group.Onset()
-	return mostHitLater && (!known || !from.ReportedOn(clock.Instant(onset+lingersMs)))
+	return mostHitLater && !from.ReportedOn(f.CoreSpan())
 }
 
 // othersAwaited: the reports of another sender than this one stop short of the episode too.

@@ -1,0 +1,60 @@
+package grade
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"example.com/freezeframe/internal/tools/sim/mix"
+	"example.com/freezeframe/internal/tools/sim/truth"
+	"example.com/freezeframe/internal/tools/sim/world"
+)
+
+// See journal/bugs/faults-that-flap.md.
+func TestAFaultThatFlapsHasOneSide(t *testing.T) {
+	t.Parallel()
+	const opening, start, viewers = 1_799_093_520_000, 1_799_093_640_000, 1100
+	for _, c := range []struct {
+		situation string
+		seed      uint64
+		// The room has its first seats, and the viewer's. The times are in ms from the storm's start.
+		seats, viewer     int
+		from, to, askedAt int64
+		culprit           string
+	}{
+		{"the host's checks are answered between two outages", 9025, 60, 68, 93_776, 107_430, 143_000, "u-1"},
+		{"they are answered at nearly their usual pace", 9018, 60, 696, -120_000, 180_000, 51_000, "u-1"},
+		{"they are answered just before and after a short outage", 9022, 60, 389, -472, 15_233, 80_000, "u-1"},
+		{"the host's usual round trip is that of an earlier bout", 9013, 60, 591, 65_183, 77_816, 119_000, "u-1"},
+		{"a cap delays the host a little, and they count few losses", 9004, 60, 286, 132_702, 140_780, 205_000, "u-1"},
+		{"the relay repairs the host's picture, and counts only the speech as lost", 9007, 60, 237, 34_341, 51_009, 58_000, "u-1"},
+		{"one witness in a thousand seems spared of that", 9007, viewers, 294, -120_000, 180_000, 55_000, "u-1"},
+		{"the others on a relay were waiting already when the viewer came back", 9007, 300, 982, 8922, 188_922, 191_000, "sin-10000-9"},
+		{"their usual round trip is that of the relay's earlier bout", 9044, 300, 105, 99_528, 219_528, 221_000, "sin-10000-6"},
+	} {
+		t.Run(c.situation, func(t *testing.T) {
+			t.Parallel()
+			if c.seats > 60 {
+				skipIfShort(t)
+			}
+			m, err := mix.New(mix.Config{
+				Seed: c.seed, Seats: viewers, Keynote: viewers, Start: opening, Length: 2 * time.Hour,
+				Storm: world.Span{From: start, To: start + 240_000}, HostFlaps: true,
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+			r := replayOfSeats(m, c.seats, c.viewer-1)
+			if err := r.until(start + c.askedAt); err != nil {
+				t.Fatal(err)
+			}
+			v, err := r.judge(t.Context(), truth.Ticket{Room: m.Room(0).ID, Participant: "u-" + strconv.Itoa(c.viewer), From: start + c.from, To: start + c.to})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if v.Culprit != c.culprit {
+				t.Errorf("[%s] %s The culprit is %s", v.Branch, v.Sentence, c.culprit)
+			}
+		})
+	}
+}
