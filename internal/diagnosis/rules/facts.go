@@ -91,6 +91,7 @@ func (q *evaluation) factsOf(e *episode.Episode, g *episode.Group, outcomes *out
 	f.sender, f.unmade = f.statsOf(e.From), e.UnmadeBy(q.Senders[e.From])
 	if accountStopsBeforeWitnesses(f) {
 		f.sender.Complete, f.sender.Reported = false, false
+		f.stats[e.From] = f.sender
 	}
 	if sendersLossIsStray(f) || sendersLossIsAListeners(f) {
 		f.sender.LossPercent = 0

@@ -39,13 +39,21 @@ func accountStopsBeforeWitnesses(f *facts) bool {
 	if !f.sender.Complete {
 		return false
 	}
-	if onset, known := f.group.Onset(); known {
-		toldBy := min(onset+lingersMs, f.CoreSpan().To+stoppedWithinMs)
-		return onset > f.CoreSpan().From+report.DefaultDur && !from.ReportedOn(clock.Instant(toldBy))
+	if _, known := f.group.Onset(); known {
+		toldBy := min(f.sharedFrom()+lingersMs, f.CoreSpan().To+stoppedWithinMs)
+		return f.sharedFrom() > f.Span.From && !from.ReportedOn(clock.Instant(toldBy))
 	}
 	fates := f.fates(f.From, anywhere)
 	mostHitLater := fates[window.Later] > fates[window.Together]+fates[window.Already]+fates[window.Clean]
 	return mostHitLater && !from.ReportedOn(f.CoreSpan())
+}
+
+// sharedFrom is when the episode began or, if that was clearly later, when the witnesses' trouble did.
+func (f *facts) sharedFrom() int64 {
+	if onset, known := f.group.Onset(); known && onset > f.CoreSpan().From+report.DefaultDur {
+		return onset
+	}
+	return f.Span.From
 }
 
 // othersAwaited: the reports of another sender than this one stop short of the episode too.
@@ -129,7 +137,7 @@ func fewSparedAmongAwaited(f *facts) bool {
 // senderBeganWell: the sender's reports reach far enough into the episode to show a loss, and show none.
 func senderBeganWell(f *facts) bool {
 	s := &f.sender
-	return !f.Outage && s.CountsLoss && !s.LossExplains(0) && !s.Queued() && f.search.Senders[f.From].ReportedOn(clock.Instant(f.Span.From+f.ErrMs+stoppedWithinMs))
+	return !f.Outage && s.CountsLoss && !s.LossExplains(0) && !s.Queued() && f.search.Senders[f.From].ReportedOn(clock.Instant(f.sharedFrom()+f.ErrMs+stoppedWithinMs))
 }
 
 // otherSendersTroubled: the witnesses on some relay that lost this sender had trouble with another too.
