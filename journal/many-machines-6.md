@@ -1,12 +1,52 @@
 # The runs of 6.0.0 on many machines
 
-Machines are borrowed only for a question that one machine of 32 cores cannot answer. Each question is written here before its run.
+Machines are borrowed only for a question that one machine of 32 cores cannot answer. Each question is written here before its run. [The runs of 4.0.0](many-machines.md) describe the machines and their network.
+
+All runs here have three servers of 8 cores, each node held to 5, which leaves 3 for the edges that a real server would have. Five more machines carry the load and ten edges. That is one more than [before](many-machines-5.md), as a flapping host costs the simulator more.
+Every run starts from empty nodes, and one load program drives all the builds that are compared.
+
+```sh
+freezeframe bench --storm --participants 1500000 --pack 100 --ramp 90s --drain 60s --seed 813 --part i/5 --profiles DIR ...
+```
 
 ## Where does the harder storm's time go among 1.5 million, and was 5.0.0 a regression there?
 
-One machine cannot say, as the load needs more cores than the servers leave it. The smallest cluster that answers it has the three servers of 8 cores, and five machines for the load and the edges: one more than [before](many-machines-5.md), as a flapping host costs the simulator more.
+One machine cannot say, as the load needs more cores than the servers leave it.
 Three builds play one seed on the same machines: `ab956fd8`, where the work on speed starts, release 5.0.0, and `1a2110f4`, which once did better than that release.
 One run of each says little on shared hosts, so the last two then also play the seed and the milder storm on which they had differed.
+
+### It was no regression
+
+Each run was made once, in the order of its table's columns, and none compared digests. Every report was acknowledged in the end. [The table of where the time goes](where-the-time-goes.md#the-harder-storm-among-15-million) is of the first.
+
+| the harder storm, seed 813 | `ab956fd8` | 5.0.0 (`7474c04a`) | `1a2110f4` |
+| --- | --- | --- | --- |
+| right at once | 91.7% | 97.8% | 80.5% |
+| wrong, all provisional | 4 | 0 | 2 |
+| calls refused | 7.8% | 1.2% | 25.7% |
+| times that reports were refused in the storm, and outside it | 244,577 and 68,032 | 0 and 28,617 | 30 and 0 |
+| a typical first answer | 242 ms | 137 ms | 342 ms |
+| slices of 10 s with a p99 over 250 ms, of 24 | 21 | 22 | 24 |
+| the nodes' cores on average, of 15 | 11.1 | 11.2 | 11.6 |
+| the most that a host kept of its node's 5 cores, for 40 s or more | 0.5, in the last 40 s | 0.2 | 0.5, in the first 120 s |
+
+| the milder storm of 5.0.0, seed 6403, with callers that hedge | 5.0.0 | `1a2110f4` |
+| --- | --- | --- |
+| right at once | 99.74% | 99.57% |
+| wrong, all provisional | 1 | 2 |
+| calls refused, and reports | 8 and 0 | 41 and 0 |
+| first answers' p99 | 868 ms | 1,057 ms |
+| cores of the nodes and edges | 15.8 | 15.8 |
+| the most that a host kept | 0.1 | 0.1 |
+
+That seed [had given 75 and 88%](many-machines-5.md#no) on other machines. So that difference was the hosts', and the release is no worse than the earlier commit on either storm.
+
+All three builds fill the cores while the host flaps, and then a tenth of a machine decides much. `ab956fd8` and 5.0.0 spend the same on each kind of work, to within 0.3 cores until the host fails.
+All of the former's refused reports came from 200 s on, when one host began to keep a tenth of its node's time, and so did two thirds of its refused calls. The other third came earlier, and was still twice the release's. One run each cannot say whether that is chance.
+One machine of the load lost up to 40% of its time to its host, but the load's ticks were at most 32 ms late at p99 in the harder storm.
+
+Three of the wrong answers named the host's relay for a flap of 2.5 s. The host's reports were in only as far as the flap's middle, before RTCP had told of any loss, and were taken to clear the uplink.
+The others are the known case of a viewer's own downlink beside a relay's fault.
 
 ## Do spread seals and cheaper totals bring the p99 down?
 

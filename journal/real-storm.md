@@ -63,6 +63,21 @@ The two runs begin at different times, and the physics draws its luck from the t
   The simulator still calls that layer harmless in its kind `lowest-layer`, and calls 3 frames a second a fault in `slide-show`.
 - **A page that vanished stayed connected** for up to 30 s, waiting for an ack that the server had put off. It now asks for its acks at once.
 
+## It still flattered the design
+
+Release 5.0.0 had over 99% right at once here, with no call refused. An independent storm refused up to 4% of its calls, in some 15 s in which the host's uplink flapped. This one differed from it in three ways, and each is mended:
+
+| what hid it | now |
+| --- | --- |
+| Only a relay flapped, which reaches a tenth of the room. The host failed once | The host has two incidents within a minute, one of them in flaps. Each has its own wave of reloads, and as many tickets as the one had, while the busiest minute stays at 6,000 |
+| Callers tried the next node after a refusal or 300 ms, so a call counted as refused only if all that were tried refused | A call goes to one node. Callers hedge only in a run with a fault, or with `--hedge` |
+| Rows and profiles of 20 s, and a p99 over the whole run | Rows and profiles of 10 s, with refusals counted as endless waits, and a line for the worst |
+
+The flaps have the relay's timing, and the link's effect and its chance of holding reports back are drawn as for any other uplink. Nothing was adjusted after a run.
+The last flap may end up to 10 s after the 15 to 30 s that were meant. I saw that only after the first runs, and left it, as it makes the storm no easier and a change would have moved every seed.
+
+The rules' tests have tickets that are pinned to seeds of the milder storm. So the host's second incident is a field of the mix, `HostFlaps`, which the benchmark and the replay set, and without which every seed draws what it drew.
+
 ## Other cliffs
 
 Each is one storm of 2 minutes on 8,000 viewers, seed 11, with 1,500 tickets in the busiest minute, beside the same with no tickets. They ran on five busy cores, where CPU time varies by a quarter, so only the large differences mean anything.
