@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane/scan"
 )
@@ -45,16 +44,6 @@ func huge(room *command.Room) bool { return room.Lanes-room.Retired >= hugeFrom 
 // loyal takes a room that has set a panel apart for a crowd, as its number of lanes alone does not say how large they are.
 func loyal(room *command.Room) bool { return huge(room) || batched(room) && len(room.Panel) > 0 }
 
-// hasWholeCrowd reports whether a node is well, and has a copy of each lane of a crowd that is not huge.
-func hasWholeCrowd(m *placement.Map, addr string, room *command.Room) bool {
-	if m == nil || !loyal(room) || huge(room) {
-		return false
-	}
-	node := m.NodeAt(addr)
-	lacks := func(shard uint32) bool { return m.Group(shard) == nil || m.Group(shard).On(node.ID) == 0 }
-	return node != nil && !node.Slow && !slices.ContainsFunc(room.Shards(0), lacks)
-}
-
 // roundKind says which copies a round goes to.
 type roundKind int
 
@@ -66,8 +55,6 @@ const (
 	// lightRound is on a crowd too, but costs about the same on any copy. It goes to this node's own, so that it need not be
 	// encoded or wait for another machine. A census reads no windows, and every copy keeps those of a scope's few lanes, and the panel's names.
 	lightRound
-	// ownRound is any on a crowd of which this node has every lane. It is loyal to the node's own copies.
-	ownRound
 	roundKinds
 )
 
@@ -88,12 +75,6 @@ func (p *quorumRead) orderFor(ctx context.Context, kind roundKind) map[uint32][]
 	case loyalRound:
 		if p.router.Distance() == 0 {
 			p.usual = p.leaders()
-		}
-		return p.loyalOrder(ctx)
-	case ownRound:
-		p.usual = make(map[uint32]string, len(p.tallies))
-		for shard := range p.tallies {
-			p.usual[shard] = p.router.judges.self
 		}
 		return p.loyalOrder(ctx)
 	case lightRound:
