@@ -224,11 +224,27 @@ func (l *Lane) listDebtors(d *debtors, now int64) {
 			l.listOther(d, slot, saved)
 		}
 	}
-	slices.SortFunc(d.laggards, func(a, b ledger.Steady) int { return strings.Compare(l.roster.ID(a.Slot), l.roster.ID(b.Slot)) })
+	l.sortByID(d.laggards)
 	for place, s := range d.laggards {
 		d.lagging[s.Slot] = place
 	}
 	d.calendar.Sum()
+}
+
+// sortByID looks each id up once. After a fault thousands lag, and each look waits for the roster's memory.
+func (l *Lane) sortByID(sessions []ledger.Steady) {
+	type named struct {
+		id string
+		ledger.Steady
+	}
+	all := make([]named, len(sessions))
+	for i, s := range sessions {
+		all[i] = named{l.roster.ID(s.Slot), s}
+	}
+	slices.SortFunc(all, func(a, b named) int { return strings.Compare(a.id, b.id) })
+	for i := range all {
+		sessions[i] = all[i].Steady
+	}
 }
 
 // steadyDebts spares most sessions a wait for the roster's memory.

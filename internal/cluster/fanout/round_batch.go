@@ -64,6 +64,8 @@ type lineKey struct {
 	room                 string
 	home                 uint64
 	lanes, retired, kept int
+	// kind sets apart the rounds that go to other copies. A probe that left with a census would meet a copy that has no rasters.
+	kind roundKind
 	// barrier sets apart the rounds that need a shard's leader, as they may have to wait for an election.
 	barrier bool
 	// ticks sets apart the first rounds on a huge room.
@@ -107,7 +109,7 @@ func (b *batches) ask(ctx context.Context, r *round) (*heard, error) {
 		return nil, nil
 	}
 	needs := r.needs(r.request.Shards)
-	key := lineKey{room: r.request.ID, home: room.Home, lanes: room.Lanes, retired: room.Retired, kept: len(room.Kept)}
+	key := lineKey{room: r.request.ID, home: room.Home, lanes: room.Lanes, retired: room.Retired, kept: len(room.Kept), kind: r.request.kind()}
 	key.barrier = slices.ContainsFunc(needs, func(ref shardRef) bool { return ref.After == 0 })
 	key.ticks = huge(room) && r.request.Questions[0].Coverage != nil
 	joined, place := b.join(key, r, needs)

@@ -3,6 +3,7 @@ package fanout
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"example.com/freezeframe/internal/cluster/shard/command"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
+	"example.com/freezeframe/internal/lane/window"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/lib/bubble"
 	"example.com/freezeframe/internal/lib/sleep"
@@ -92,6 +94,32 @@ func TestAStormsFirstRoundsShareOneCensusForEachTick(t *testing.T) {
 	if most := int32(time.Second/censusTick) + 1; finished.Load() > most {
 		t.Errorf("a second's first rounds took %d censuses", finished.Load())
 	}
+}
+
+func TestAKeynotesProbesNeverLeaveWithACensusForItsCopies(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		b := newBatches()
+		b.send = func(_ context.Context, r *round, _ func(explain)) ([]heard, error) {
+			time.Sleep(10 * time.Millisecond)
+			return slices.Repeat([]heard{{order: r.order}}, len(r.request.Questions)), nil
+		}
+		var asking sync.WaitGroup
+		for n := range 100 {
+			r, want := numbered(n, 1), "a follower"
+			r.router, r.request.Room = new(Router), command.Room{Lanes: 5, Panel: []int{1}}
+			if n%2 == 0 {
+				r.request.Questions[0].Windows, want = new(window.Query), "the leader"
+			}
+			r.order = map[uint32][]string{0: {want}}
+			asking.Go(func() {
+				if got, err := b.ask(t.Context(), r); err != nil || got.order[0][0] != want {
+					t.Errorf("round %d, which is for %s, got %+v, %v", n, want, got, err)
+				}
+			})
+			time.Sleep(100 * time.Microsecond)
+		}
+		asking.Wait()
+	})
 }
 
 func TestALoneTicketWaitsForNoBatch(t *testing.T) {

@@ -53,17 +53,17 @@ const (
 	// loyalRound needs what a crowd's usual copies have made and kept.
 	loyalRound
 	// lightRound is on a crowd too, but costs about the same on any copy. It goes to this node's own, so that it need not be
-	// encoded or wait for another machine. A census reads no windows, and every copy keeps those of a scope's few lanes, and the panel's names.
+	// encoded or wait for another machine. A census, a glance and a person's reports need no windows, and every copy keeps those of a scope's few lanes, and the panel's names.
 	lightRound
 	roundKinds
 )
 
 func (r *askRequest) kind() roundKind {
-	onlyCensuses := !slices.ContainsFunc(r.Questions, func(q *scan.Question) bool { return !q.IsCensus() })
+	needsKept := slices.ContainsFunc(r.Questions, func(q *scan.Question) bool { return !q.IsCensus() && !q.OnlyPeopleAndTotals() })
 	switch {
 	case !loyal(&r.Room):
 		return usualRound
-	case onlyCensuses || r.Only != nil || r.Questions[0].FindsInPanel():
+	case !needsKept || r.Only != nil || r.Questions[0].FindsInPanel():
 		return lightRound
 	}
 	return loyalRound

@@ -81,6 +81,10 @@ func TestAHugeRoomHedgesOnlyTheRoundsThatACopyNeedNotPrepareFor(t *testing.T) {
 		"a census":             {askRequest{Questions: []*scan.Question{census, census}}, true},
 		"a probe of the panel": {askRequest{Questions: []*scan.Question{probe}, Only: []int{0, 1}}, true},
 		"a probe of everybody": {askRequest{Questions: []*scan.Question{census, probe}}, false},
+		"a glance":             {askRequest{Questions: []*scan.Question{{Saved: []clock.Span{*minute}, Stamps: true, During: *minute}}}, true},
+		"a look for reports":   {askRequest{Questions: []*scan.Question{{People: []string{"anna"}, Hurry: true}}}, true},
+		"some peers' reports":  {askRequest{Questions: []*scan.Question{{Late: minute, Accounts: new(scan.AccountsQuestion)}}}, true},
+		"a list of everybody":  {askRequest{Questions: []*scan.Question{{Everyone: true}}}, false},
 		"a search for a name":  {askRequest{Questions: []*scan.Question{{Find: ticketparse.Mention{{Typed: "Anna"}}}}}, false},
 	} {
 		c.request.Room.Lanes = 62

@@ -88,10 +88,6 @@ func (s Steady) dueBefore(t int64) int64 {
 	if t <= s.due {
 		return 0
 	}
-	// Nearly all have the usual step, and to divide by a constant is several times quicker.
-	if s.step == report.DefaultDur {
-		return (t-s.due-1)/report.DefaultDur + 1
-	}
 	return (t-s.due-1)/int64(s.step) + 1
 }
 
