@@ -8,6 +8,7 @@ import (
 
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/runtimetune"
 )
 
 // A leader lets into its log only what its machine can apply soon, because a read waits behind all of it.
@@ -104,7 +105,7 @@ func (g *Group) hasRoom(command []byte, l line) bool {
 	switch {
 	case isSmall(command, l):
 		own, bestFollower = 2*own, 2*bestFollower
-	case g.taken(l) > g.node.strain.narrow(g.admission.window()):
+	case g.taken(l) > g.node.strain.narrow(g.admission.window(), runtimetune.Cores()):
 		return false
 	}
 	return g.log.BytesAfter(g.apply.index) <= own && g.node.wal.Backlog() <= diskBacklogBytes && g.machineAdmits(command) &&

@@ -321,6 +321,7 @@ func (n *Node) Run(clockTrusted func() bool) {
 					behind = behind || g.behind()
 				})
 			}
+			n.strain.noteTickets(cpubudget.Tickets.Filled())
 			backlog.tick(behind, n.strain.starved())
 			if beat {
 				n.countTroubled()

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/freezeframe/internal/lib/runtimetune"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -16,6 +15,7 @@ const (
 	// Beyond bearableDelay fewer reports are let in, but a flood of tickets must leave them some room.
 	bearableDelay, mostNarrowing = 4 * time.Millisecond, 8
 	fewCores                     = 2
+	stormTicks                   = 20
 	// longestDelay is the most that one tick counts for, so that a single pause is soon forgotten.
 	longestDelay = 200 * time.Millisecond
 	// A heartbeat and its answer wait for a core several times, and the worst of many waits is far above the mean.
@@ -39,6 +39,8 @@ type strain struct {
 	lapse atomic.Int32
 	// traffic is the least slack.
 	traffic traffic
+	// storm rises with each tick at which tickets fill their share of the cores, up to stormTicks, and falls with each other one.
+	storm atomic.Int32
 	// distance is the ticks of a round trip. A packet that is lost holds up those behind it for that long.
 	distance atomic.Int32
 }
@@ -59,6 +61,15 @@ func (s *strain) note(due time.Time) {
 	tickDelay.Set(delay.Seconds())
 }
 
+// noteTickets takes whether tickets fill their share of the cores at a tick.
+func (s *strain) noteTickets(fillTheirShare bool) {
+	if storm := s.storm.Load(); fillTheirShare {
+		s.storm.Store(min(storm+1, stormTicks))
+	} else {
+		s.storm.Store(max(storm-1, 0))
+	}
+}
+
 func (s *strain) starved() bool { return s.delay.Load() > int64(bearableDelay) }
 
 // heardAfter notes how many ticks a leader was silent for, before it was heard again.
@@ -72,8 +83,9 @@ func (s *strain) heardAfter(ticks int) {
 //
 // With more than fewCores, ticks are late long before the cores are full. Reports that are held back
 // then only make a large room's tickets dearer, which makes the ticks later still.
-func (s *strain) narrow(window int64) int64 {
-	if runtimetune.Cores() > fewCores {
+// In a storm the wait is the tickets' own doing, and they would take whatever the reports gave up.
+func (s *strain) narrow(window int64, cores int) int64 {
+	if cores > fewCores || s.storm.Load() > stormTicks/2 {
 		return window
 	}
 	return window * int64(bearableDelay) / min(max(s.delay.Load(), int64(bearableDelay)), mostNarrowing*int64(bearableDelay))

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -44,4 +45,26 @@ func TestTheWindowFollowsTheMachinesSpeed(t *testing.T) {
 	want(3<<20, 300<<10, 320<<10)
 	a.uncommitted = 2 << 20 // a slow disk
 	want(3<<20, 2<<20+300<<10, 2<<20+320<<10)
+}
+
+func TestAStormOfTicketsDoesNotNarrowTheReportsWindow(t *testing.T) {
+	const window, filled, free = 1 << 20, "x", "."
+	for name, c := range map[string]struct {
+		ticks string
+		want  int64
+	}{
+		"a flood of reports":         {strings.Repeat(free, 100), window / mostNarrowing},
+		"one with a few tickets":     {strings.Repeat(free+free+filled, 100), window / mostNarrowing},
+		"a storm":                    {strings.Repeat(filled+filled+filled+free, 10), window},
+		"a flood that follows after": {strings.Repeat(filled, 100) + strings.Repeat(free, stormTicks), window / mostNarrowing},
+	} {
+		var s strain
+		s.delay.Store(int64(longestDelay))
+		for _, state := range c.ticks {
+			s.noteTickets(string(state) == filled)
+		}
+		if got := s.narrow(window, fewCores); got != c.want {
+			t.Errorf("%s: the window is %d, want %d", name, got, c.want)
+		}
+	}
 }

@@ -17,6 +17,8 @@ const longestTurn = 50 * time.Millisecond
 type Share interface {
 	Places() int
 	Use(more int32)
+	// Pressed reports whether the work is getting less than its share, so that it must not give way as readily.
+	Pressed() bool
 }
 
 // Turns are taken in order. A nil one makes nobody wait.
@@ -87,8 +89,8 @@ func (t *Turns) pass() {
 	}
 }
 
-// turnLength is short beside the 10 ms for which Go lets any other goroutine run.
-const turnLength = time.Millisecond
+// Go lets a goroutine run for pressedTurnLength. So a job with turns of turnLength gets a tenth as much as each goroutine that it gives way to.
+const turnLength, pressedTurnLength = time.Millisecond, 10 * time.Millisecond
 
 // Job is a stretch of work that takes turns.
 type Job struct {
@@ -106,7 +108,8 @@ func (t *Turns) Start() *Job {
 
 // Yield should be called often. If the turn is over, it lets all else that waits for a core run, waits for the next, and returns true.
 func (j *Job) Yield() bool {
-	if time.Since(j.began) < turnLength {
+	lasted := time.Since(j.began)
+	if lasted < turnLength || lasted < pressedTurnLength && j.turns != nil && j.turns.share.Pressed() {
 		return false
 	}
 	j.end()

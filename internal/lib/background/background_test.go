@@ -14,6 +14,7 @@ type places int
 
 func (p places) Places() int { return int(p) }
 func (places) Use(int32)     {}
+func (places) Pressed() bool { return false }
 
 func TestOneWhoGivesUpTakesNoTurn(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
@@ -58,4 +59,27 @@ func TestOnlyAsManyRunAsThereAreCoresAndNoneBlocksTheRest(t *testing.T) {
 			t.Errorf("%d turns are still taken", turns.taken)
 		}
 	})
+}
+
+// pressed is one place, of work that gets less than its share.
+type pressed struct{ places }
+
+func (pressed) Pressed() bool { return true }
+
+func TestAPressedJobGivesWayOnlyAsOftenAsAnyGoroutine(t *testing.T) {
+	for share, want := range map[Share]int{places(1): 100, pressed{1}: 10} {
+		bubble.Test(t, func(t *testing.T) {
+			job, gaveWay := NewTurns(share).Start(), 0
+			defer job.Stop()
+			for range 100 {
+				time.Sleep(time.Millisecond)
+				if job.Yield() {
+					gaveWay++
+				}
+			}
+			if gaveWay != want {
+				t.Errorf("in 100 ms a job of %T gave way %d times, want %d", share, gaveWay, want)
+			}
+		})
+	}
 }

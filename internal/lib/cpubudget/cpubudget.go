@@ -5,9 +5,13 @@
 //
 // Counting is not enough where the cores are not all ours, as on a shared host, or go to work that takes no place, such as refusals.
 // So nothing is lent while reports fall behind for want of CPU. Whatever finds no place waits in its own queue, and is refused there.
+//
+// Nor is a place a core. The kernel shares the cores evenly between threads, of which a node has about twice as many, and a storm
+// fills all that reports do not hold. So while reports are behind and other work is running, they take their share of the threads.
 package cpubudget
 
 import (
+	"runtime"
 	"sync/atomic"
 
 	"example.com/freezeframe/internal/lib/runtimetune"
@@ -53,8 +57,19 @@ func atMost(parts, of int) func(int) int {
 var running, alarms atomic.Int32
 
 // Places is how much of the work may run at once just now.
-func (s *Share) Places() int {
-	return s.places(runtimetune.Cores(), int(running.Load()-s.running.Load()), ReportsAreBehind())
+func (s *Share) Places() int { return s.placesOn(runtimetune.Cores(), func() int { return runtime.GOMAXPROCS(0) }) }
+
+func (s *Share) placesOn(cores int, threads func() int) int {
+	if s == Reports && s.Pressed() {
+		return s.sure(threads())
+	}
+	return s.places(cores, int(running.Load()-s.running.Load()), ReportsAreBehind())
+}
+
+// Pressed reports whether the share is one of those that reports need, while they are behind and another kind of work has a place.
+// In a flood of nothing but reports, more threads or longer turns would save no more, and only hold up the few tickets.
+func (s *Share) Pressed() bool {
+	return (s == Reports || s == Seals) && ReportsAreBehind() && running.Load() > Reports.running.Load()+Seals.running.Load()
 }
 
 func (s *Share) places(cores, takenByOthers int, reportsAreBehind bool) int {
@@ -66,6 +81,9 @@ func (s *Share) places(cores, takenByOthers int, reportsAreBehind bool) int {
 	}
 	return min(max(cores-takenByOthers, s.sure(cores)), s.most(cores))
 }
+
+// Filled reports whether the work has at least the places that it is sure of.
+func (s *Share) Filled() bool { return int(s.running.Load()) >= s.sure(runtimetune.Cores()) }
 
 // Use notes that the work has taken so many more places, or fewer.
 func (s *Share) Use(more int32) {

@@ -52,3 +52,32 @@ func TestNothingIsLentUntilEveryAlarmHasEnded(t *testing.T) {
 	Tickets.Use(-100)
 	Seals.Use(-100)
 }
+
+func TestReportsThatAreBehindHoldTheirShareOfTheThreadsOnlyAgainstOtherWork(t *testing.T) {
+	cores, threads := 5, func() int { return 10 }
+	var alarm Alarm
+	defer alarm.Set(false)
+	for name, c := range map[string]struct {
+		behind  bool
+		running *Share
+		want    int
+	}{
+		"in a storm":                {true, Tickets, 7},
+		"beside pages":              {true, Pages, 7},
+		"beside a burst of joins":   {true, Joins, 7},
+		"in a storm that they bear": {false, Tickets, 4},
+		"in a flood of their own":   {true, Reports, 4},
+		"beside their seals":        {true, Seals, 4},
+	} {
+		alarm.Set(c.behind)
+		c.running.Use(1)
+		if got := Reports.placesOn(cores, threads); got != c.want {
+			t.Errorf("%s: reports have %d places, want %d", name, got, c.want)
+		}
+		pressed := c.want > 4
+		if Reports.Pressed() != pressed || Seals.Pressed() != pressed || Tickets.Pressed() || Seals.placesOn(cores, threads) != 2 {
+			t.Errorf("%s: the wrong shares are pressed", name)
+		}
+		c.running.Use(-1)
+	}
+}
