@@ -57,7 +57,9 @@ func atMost(parts, of int) func(int) int {
 var running, alarms atomic.Int32
 
 // Places is how much of the work may run at once just now.
-func (s *Share) Places() int { return s.placesOn(runtimetune.Cores(), func() int { return runtime.GOMAXPROCS(0) }) }
+func (s *Share) Places() int {
+	return s.placesOn(runtimetune.Cores(), func() int { return runtime.GOMAXPROCS(0) })
+}
 
 func (s *Share) placesOn(cores int, threads func() int) int {
 	if s == Reports && s.Pressed() {
