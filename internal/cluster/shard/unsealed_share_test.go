@@ -36,7 +36,8 @@ func (w watchedShare) Places() int {
 	return 1
 }
 
-func (watchedShare) Use(int32) {}
+func (watchedShare) Use(int32)     {}
+func (watchedShare) Pressed() bool { return false }
 
 func TestALeaderHoldsReportsBackOnlyWhileItCodesASeal(t *testing.T) {
 	for waiting, want := range map[int64]bool{testQuarter/4 - 1: true, testQuarter / 4: false} {
