@@ -108,8 +108,8 @@ func (p *quorumRead) loyalOrder(ctx context.Context) map[uint32][]string {
 		node := p.router.health.of(addr)
 		nodes[addr] = node
 		// One that has let a poll go unanswered is waited for again once it has been heard.
-		if !node.silent.After(node.heard) && !await(ctx, p.moment.answered(addr), now.Add(hedgeAfter)) {
-			p.router.health.note(addr, func(n *nodeHealth) { n.silent = now })
+		if !node.silent.After(node.heard) && !p.answersWhileHeard(ctx, addr, now) && ctx.Err() == nil {
+			p.router.health.note(addr, func(n *nodeHealth) { n.silent = time.Now() })
 		}
 	}
 	able := map[uint32][]string{}
@@ -140,6 +140,19 @@ func (p *quorumRead) loyalOrder(ctx context.Context) map[uint32][]string {
 		order[shard] = promote(p.tallies[shard].copies, first)
 	}
 	return order
+}
+
+// answersWhileHeard waits for a node's poll until the node has answered nothing at all for hedgeAfter. One that answers
+// other calls meanwhile is only busy, and to leave it then would have a second copy make its rasters just when no core is free.
+func (p *quorumRead) answersWhileHeard(ctx context.Context, addr string, began time.Time) bool {
+	for heard := began; !await(ctx, p.moment.answered(addr), heard.Add(hedgeAfter)); {
+		latest := p.router.health.of(addr).heard
+		if !latest.After(heard) || time.Since(began) >= loyalLag {
+			return false
+		}
+		heard = latest
+	}
+	return true
 }
 
 // notFarBehind returns, sorted, the eligible copies that are within loyalLag of what a read must include.

@@ -27,7 +27,9 @@ func TestAHugeRoomLeavesItsUsualCopyOnlyIfThatFailsOrIsFarBehind(t *testing.T) {
 		err       error
 		// batch is how long it took over the last batch, and others how long the other nodes did.
 		batch, others time.Duration
-		kept          bool
+		// heardFor is for how long it goes on answering other calls.
+		heardFor time.Duration
+		kept     bool
 		// waits is how long two rounds in turn wait for the polls.
 		waits time.Duration
 	}{
@@ -38,6 +40,8 @@ func TestAHugeRoomLeavesItsUsualCopyOnlyIfThatFailsOrIsFarBehind(t *testing.T) {
 		"stalled":              {batch: 2 * time.Second},
 		"as overloaded as all": {batch: 2 * time.Second, others: time.Second, kept: true},
 		"dead":                 {err: errors.New("refused")},
+		"busy":                 {took: 300 * ms, heardFor: time.Second, kept: true, waits: 600 * ms},
+		"busy, and then dead":  {took: time.Minute, heardFor: 70 * ms, waits: 70*ms + hedgeAfter},
 		"paused":               {took: time.Minute, waits: hedgeAfter},
 	} {
 		bubble.Test(t, func(t *testing.T) {
@@ -58,6 +62,12 @@ func TestAHugeRoomLeavesItsUsualCopyOnlyIfThatFailsOrIsFarBehind(t *testing.T) {
 				r.health.noteBatch(addr, c.others)
 			}
 			began := time.Now()
+			go func() {
+				for time.Since(began) < c.heardFor {
+					time.Sleep(70 * ms)
+					r.health.noteHeard(usual)
+				}
+			}()
 			for range 2 {
 				if order := r.readQuorum(t.Context(), firstShards(3)).loyalOrder(t.Context()); (order[0][0] == usual) != c.kept || len(order[0]) != 3 {
 					t.Errorf("the usual copy, %s, is %s, and the order is %v", usual, name, order)
