@@ -30,3 +30,6 @@ func (p *spreading) restAt(done float64, elapsed time.Duration) time.Duration {
 func (s *Shard) mayRest(bytes int, done float64) bool {
 	return !s.sealer.awaited.Load() && 2*(s.sealer.unsealed.Load()-int64(bytes)) < s.roomBeside(done)
 }
+
+// awaitsSeal reports whether the log has something that waits for the seal under way. A backup may be waiting at another copy.
+func (s *Shard) awaitsSeal() bool { return s.changed.purge || s.changed.order != nil || s.frozen() }

@@ -5,6 +5,9 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane/votes"
 )
 
 func TestASealEndsWhenItsScheduleDoesUnlessItIsSlower(t *testing.T) {
@@ -30,6 +33,12 @@ func TestASealTakesNoRestThatAnybodyWouldWaitFor(t *testing.T) {
 		t.Errorf("with its head start used up, it rests at its start: %t, and halfway: %t", early, late)
 	}
 	s.sealer.busy.Store(true)
+	s.counters.Freezes = []command.Freeze{{Until: 1}}
+	s.votes.Book = votes.NewBook()
+	if err := s.checkpointIfDue(1); err != nil || s.mayRest(bytes, 0.5) {
+		t.Errorf("it rests during a backup, and the tick gave %v", err)
+	}
+	s.sealer.awaited.Store(false)
 	s.closing = t.Context()
 	gone, cancel := context.WithCancel(t.Context())
 	cancel()
