@@ -98,11 +98,15 @@ func (r *answering) digest(nth int, courses bool, wanted relayvote.Seconds) (*Di
 }
 
 func (r *answering) digestOrdeals(d *Digest, s *openSheet, seconds relayvote.Seconds) error {
-	sessions := map[uint64]uint32{}
+	// A digest is kept for minutes, so its sessions share their lists of cohorts.
+	sessions, cohorts := map[uint64]uint32{}, make([][]ID, s.profileCount())
 	return r.each(s, true, seconds, func(e entry) {
 		at, added := numberOf(sessions, e.place<<32|uint64(e.slot))
 		if added {
-			d.ordeals = append(d.ordeals, ordeal{session: session{s.index.places[e.place], e.slot}, cohorts: s.cohortsOf(e.profile)})
+			if cohorts[e.profile] == nil {
+				cohorts[e.profile] = s.cohortsOf(e.profile)
+			}
+			d.ordeals = append(d.ordeals, ordeal{session: session{s.index.places[e.place], e.slot}, cohorts: cohorts[e.profile]})
 		}
 		o, second := &d.ordeals[at], e.second-s.First
 		for bit := range o.flags {
