@@ -71,6 +71,16 @@ func (s *Bucket) Seek(records []byte, slot uint32) []byte {
 	return records[RecordBytes*sort.Search(len(records)/RecordBytes, reached):]
 }
 
+// SeekNear is Seek for a slot that is likely to come soon.
+func (s *Bucket) SeekNear(records []byte, slot uint32) []byte {
+	step := 8 * RecordBytes
+	for ; step < len(records) && s.Base.Slot+RecordAt(records[step:]).Slot() < slot; step *= 2 {
+		records = records[step:]
+	}
+	near := records[:min(step, len(records))]
+	return records[len(near)-len(s.Seek(near, slot)):]
+}
+
 // bucketed returns the buckets of a list that is being built.
 func (l *Intervals) bucketed() []Bucket {
 	type filling struct {

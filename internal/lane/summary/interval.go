@@ -205,6 +205,32 @@ func (l *Intervals) OfSession(slot uint32, span clock.Span, visit func(*Interval
 	}
 }
 
+// OfSessions is OfSession for some slots, which are in order. It gives each interval with the index of its slot.
+func (l *Intervals) OfSessions(slots []uint32, span clock.Span, visit func(int, *Interval)) {
+	var index int
+	ofSlot, building := func(one *Interval) { visit(index, one) }, Intervals{All: l.All, Newest: l.Newest, Previous: l.Previous}
+	for index = range slots {
+		building.OfSession(slots[index], span, ofSlot)
+	}
+	var one Interval
+	for i := range l.Buckets {
+		s := &l.Buckets[i]
+		if !s.Overlaps(span) {
+			continue
+		}
+		rest := s.Bytes()
+		for index, slot := range slots {
+			for rest = s.SeekNear(rest, slot); len(rest) > 0; rest = rest[RecordBytes:] {
+				if one = s.IntervalOf(RecordAt(rest)); one.Slot != slot {
+					break
+				} else if one.overlaps(span) && one.ID < l.ids {
+					visit(index, &one)
+				}
+			}
+		}
+	}
+}
+
 // bytes leaves out the buckets' own, which are the stored set's.
 func (l *Intervals) bytes() int {
 	const intervalBytes, bucketBytes, seriesBytes = 24, 96, 32

@@ -84,8 +84,10 @@ const (
 
 // catchUp makes the rows right for the time before until.
 func (x *raster) catchUp(r *roster.Roster, h *holdings, until int64) readiness {
-	const mostAlone = 1 << 17
-	if len(x.alone) > mostAlone || len(x.relays.list()) > 2*mostRelays {
+	const mostAlone, mostVacated = 1 << 17, 1 << 15
+	// A row that is told again leaves its seats empty.
+	outgrown := x.sheet.vacated > mostVacated
+	if outgrown || len(x.alone) > mostAlone || len(x.relays.list()) > 2*mostRelays {
 		return spent
 	}
 	if !h.whole && !slices.Equal(x.stored, h.stored) {
@@ -203,7 +205,7 @@ func (x *raster) noteGone(known *source, open []mapped) (tells bool) {
 
 // unsettleUnlessSaid unsettles the row of one of a set's intervals, unless an open set still says as much. Nearly always one does.
 func (x *raster) unsettleUnlessSaid(open []mapped, from mapped, list int, one *summary.Interval) {
-	said := int(one.Slot) >= len(x.views)
+	said := int(one.Slot) >= len(x.rows)
 	for i := 0; i < len(open) && !said; i++ {
 		open[i].list(list).OfSession(one.Slot, one.Span(), func(other *summary.Interval) {
 			said = said || other.Holds(one) && x.sameSeries(list, from, one, open[i], other)
@@ -244,11 +246,12 @@ func (x *raster) settle(h *holdings, end int) readiness {
 	if !fits {
 		return spent
 	}
-	for _, slot := range slices.Sorted(maps.Keys(x.unsettled)) {
-		x.kept.noteEdit(&x.table, slot, x.unsettled[slot])
+	slots := slices.Sorted(maps.Keys(x.unsettled))
+	for _, slot := range slots {
+		x.kept.noteEdit(&x.table, slot, x.unsettled[slot], ticksFrom[0])
 		x.clear(slot)
-		x.addSession(slot, slot, all, x.noteAlone)
 	}
+	x.addSessions(slots, func(i int) uint32 { return slots[i] }, all, x.noteAlone)
 	x.unsettled = map[uint32]int{} // going through a cleared map costs as much as when it was fullest
 	return ready
 }

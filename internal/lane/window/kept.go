@@ -30,7 +30,7 @@ const (
 	// mostKeptBytes is about 400 counts of a full lane.
 	mostKeptBytes = 8 << 20
 	// A log is for logTicks ticks, and holds mostEdits. To mend a count by many more would cost as much as counting again.
-	logTicks, mostEdits = 8, 256
+	logTicks, mostEdits = 8, 128
 	// mostAmendments bounds the shares that mending adds to a count, each of which travels with every answer.
 	mostAmendments = 512
 	// mostKeptWitnesses is as many as a verdict lists.
@@ -51,7 +51,9 @@ type editLog struct {
 type edit struct {
 	number, tick int
 	slot         uint32
-	was          story
+	// was is its story on some ticks, outside which it has stayed as it was.
+	was   story
+	ticks pageTicks
 }
 
 // keptCount is a count that is right but for the edits from number mended on.
@@ -77,7 +79,7 @@ func (ks *keptCounts) expect(edits *[pageLength / logTicks]int) {
 }
 
 // noteEdit must come before a row changes.
-func (ks *keptCounts) noteEdit(t *table, slot uint32, tick int) {
+func (ks *keptCounts) noteEdit(t *table, slot uint32, tick int, ticks pageTicks) {
 	log := &ks.logs[tick/logTicks]
 	if log.wantedFrom <= log.lacksBefore {
 		return // no count can be mended from this log any more
@@ -87,8 +89,10 @@ func (ks *keptCounts) noteEdit(t *table, slot uint32, tick int) {
 	}
 	e := &log.latest[log.logged%mostEdits]
 	log.logged, log.lacksBefore = log.logged+1, max(log.lacksBefore, e.number+1)
-	e.number, e.tick, e.slot = ks.edits, tick, slot
-	t.read(slot, &e.was)
+	e.number, e.tick, e.slot, e.ticks = ks.edits, tick, slot, ticks
+	if was := t.read(slot, ticks, &e.was); was != &e.was {
+		e.was = story{stints: append(e.was.stints[:0], was.stints...), trails: append(e.was.trails[:0], was.trails...)}
+	}
 	ks.edits++
 }
 
@@ -134,16 +138,19 @@ func (ks *keptCounts) countFor(j *judge, t *table, r *roster.Roster) *keptCount 
 // mend brings a count up to date, unless that cannot be done or does not pay.
 func (ks *keptCounts) mend(k *keptCount, j *judge, t *table, r *roster.Roster) (mended bool) {
 	edits, complete := ks.editsSince(k.mended, t.ticksBefore(j.Ruler.Span.To))
-	if !complete || len(k.entries) > k.counted+mostAmendments {
+	if !complete || len(edits) > mostEdits || len(k.entries) > k.counted+mostAmendments {
 		return false
 	}
 	first := uint(t.tick(j.Ruler.Span.From))
 	var was, is fared
 	var casts []cast
-	for _, e := range edits {
-		j.judgeRow(t, e.slot, &is)
+	for len(edits) > 0 {
+		e := edits[0]
+		now := t.read(e.slot, j.ticksOn(t), &j.story)
+		j.judge(now, first, &is)
 		casts = append(casts[:0], j.casts...)
-		j.judge(&e.was, first, &was)
+		edits = j.earlier.undo(now, edits)
+		j.judge(&j.earlier, first, &was)
 		if was == is && slices.Equal(casts, j.casts) {
 			continue
 		}
@@ -158,7 +165,20 @@ func (ks *keptCounts) mend(k *keptCount, j *judge, t *table, r *roster.Roster) (
 	return true
 }
 
-// editsSince returns each row's first edit, from a number on, of the ticks before end.
+// undo makes it the story that a row had before the first of some edits, and returns the edits of other rows.
+func (s *story) undo(now *story, edits []*edit) (others []*edit) {
+	*s = story{stints: s.stints[:0], trails: s.trails[:0]}
+	untold := ticksFrom[0]
+	for others = edits; len(others) > 0 && others[0].slot == edits[0].slot; others = others[1:] {
+		s.addPart(&others[0].was, others[0].ticks.within(untold))
+		untold = untold.without(others[0].ticks)
+	}
+	s.addPart(now, untold)
+	s.tidy()
+	return others
+}
+
+// editsSince returns the edits of the ticks before end, from a number on, by row and then in order.
 func (ks *keptCounts) editsSince(number, end int) (edits []*edit, complete bool) {
 	for i := 0; i*logTicks < end && number < ks.edits; i++ {
 		log := &ks.logs[i]
@@ -176,7 +196,7 @@ func (ks *keptCounts) editsSince(number, end int) (edits []*edit, complete bool)
 		}
 	}
 	slices.SortFunc(edits, func(a, b *edit) int { return cmp.Or(cmp.Compare(a.slot, b.slot), cmp.Compare(a.number, b.number)) })
-	return slices.CompactFunc(edits, func(a, b *edit) bool { return a.slot == b.slot }), true
+	return edits, true
 }
 
 // wouldList reports whether a session would be among the kept witnesses, if it were one.

@@ -19,9 +19,9 @@ type news struct {
 	raster *raster
 	sets   []mapped
 	bySet  [][lists][]summary.Interval
-	// rows lists the rows that will change. Changing has, by row, on how many of the page's last ticks, and is zero between uses.
+	// rows lists the rows that will change. Changing has, by row, on which ticks they may, and is empty between uses.
 	rows     []uint32
-	changing []uint8
+	changing []pageTicks
 	batch    summary.Batch
 }
 
@@ -30,13 +30,13 @@ var spareNews = sync.Pool{New: func() any { return new(news) }}
 // newsFor returns empty news, which must be released.
 func newsFor(x *raster) *news {
 	n := spareNews.Get().(*news)
-	n.raster, n.changing = x, lengthened(n.changing, len(x.views))
+	n.raster, n.changing = x, lengthened(n.changing, len(x.rows))
 	return n
 }
 
 func (n *news) release() {
 	for _, row := range n.rows {
-		n.changing[row] = 0
+		n.changing[row] = pageTicks{}
 	}
 	clear(n.sets)
 	n.raster, n.sets, n.rows = nil, n.sets[:0], n.rows[:0]
@@ -61,7 +61,7 @@ func (n *news) readOpen(set int, seen [lists]int) {
 			continue
 		}
 		for one := range log.From(seen[list], n.raster.covers) {
-			n.add(set, list, one, n.raster.firstTickOf(one))
+			n.add(set, list, one, n.raster.ticksOf(one))
 		}
 	}
 }
@@ -71,34 +71,34 @@ func (n *news) readAll(set, list int) {
 	x, s := n.raster, n.sets[set]
 	s.list(list).Batches(x.covers, &n.batch, func(some []summary.Interval) {
 		if list == marks {
-			x.fetchTrails(s, some)
+			x.fetchSigns(s, some)
 		}
 		for i := range some {
 			switch one := &some[i]; {
-			case int(one.Slot) >= len(x.views):
+			case int(one.Slot) >= len(x.rows):
 			case list == runs:
-				n.add(set, list, one, x.firstMissingOfRun(s, one))
+				n.add(set, list, one, x.missingOfRun(s, one))
 			default:
-				n.add(set, list, one, x.firstMissingOfMark(s, one))
+				n.add(set, list, one, x.missingOfMark(s, one))
 			}
 		}
 	})
 }
 
-// add takes an interval that may change its row from a tick on. That is pageLength if it changes nothing.
-func (n *news) add(set, list int, one *summary.Interval, tick int) {
+// add takes an interval that may change its row on some ticks.
+func (n *news) add(set, list int, one *summary.Interval, ticks pageTicks) {
 	row := one.Slot
-	if int(row) >= len(n.raster.views) {
+	if int(row) >= len(n.raster.rows) {
 		return
 	}
 	n.raster.noteAlone(one) // also if the row has it by another, of which a later column may know nothing
-	if tick >= pageLength {
+	if ticks.empty() {
 		return
 	}
-	if n.changing[row] == 0 {
+	if n.changing[row].empty() {
 		n.rows = append(n.rows, row)
 	}
-	n.changing[row] = max(n.changing[row], uint8(pageLength-tick))
+	n.changing[row].join(&ticks)
 	n.bySet[set][list] = append(n.bySet[set][list], *one)
 }
 
@@ -107,33 +107,31 @@ func (n *news) tell() {
 	x := n.raster
 	var edits [pageLength / logTicks]int
 	for _, row := range n.rows {
-		edits[(pageLength-int(n.changing[row]))/logTicks]++
+		edits[n.changing[row].first()/logTicks]++
 	}
 	x.kept.expect(&edits)
 	for _, row := range n.rows {
-		x.kept.noteEdit(&x.table, row, pageLength-int(n.changing[row]))
+		x.kept.noteEdit(&x.table, row, n.changing[row].first(), n.changing[row])
 	}
-	// Runs come first, as a row's view decides where its marks go.
 	for set, s := range n.sets {
-		for i := range n.bySet[set][runs] {
-			if run := &n.bySet[set][runs][i]; x.getsSecondView(s, run) {
-				x.unsettle(run) // its trails must be taken out of the columns
-			} else {
-				x.attend(run.Slot, s, run)
+		for some := range slices.Chunk(n.bySet[set][runs], len(n.batch)) {
+			x.fetchRows(some)
+			for i := range some {
+				if run := &some[i]; x.getsSecondView(s, run) {
+					x.unsettle(run)
+				} else {
+					x.attend(run.Slot, s, run)
+				}
 			}
 		}
 	}
+	x.seatRows()
 	for set, s := range n.sets {
 		for some := range slices.Chunk(n.bySet[set][marks], len(n.batch)) {
-			x.fetchTrails(s, some)
+			x.fetchSigns(s, some)
 			for i := range some {
 				x.mark(some[i].Slot, s, &some[i])
 			}
 		}
 	}
-}
-
-func (t *table) getsSecondView(s mapped, run *summary.Interval) bool {
-	only := t.views[run.Slot]
-	return only.subscription != 0 && only != severalViews && only != t.viewOf(s, run)
 }

@@ -81,7 +81,7 @@ func (x *raster) extend(s mapped) (fits bool) {
 	for _, name := range x.senders.list[len(x.joined):] {
 		x.joined = append(x.joined, x.apart&senderSetOf(name) == 0)
 	}
-	x.grow(len(x.views))
+	x.grow(len(x.rows))
 	return len(x.tracks) <= MaxWitnessTracks
 }
 
@@ -113,9 +113,8 @@ func (x *raster) ask(a *asking, h *holdings) (state readiness, apart senderSet) 
 		sets := slices.DeleteFunc(slices.Clone(all), func(s mapped) bool { return !slices.Contains(telling, s.set) })
 		untold.table = tableFor(p, x.legend, len(untold.slots))
 		defer untold.release()
-		for row, slot := range untold.slots {
-			untold.addSession(uint32(row), slot, sets, readBy(p.reads()))
-		}
+		untold.seatless = true
+		untold.addSessions(untold.slots, func(i int) uint32 { return uint32(i) }, sets, readBy(p.reads()))
 	}
 	j := newJudge(p, x.legend)
 	defer j.release()
@@ -192,19 +191,14 @@ func (x *raster) mayBeOn(m *Moment) (slots []uint32) {
 	if !known {
 		return nil
 	}
-	first, second := x.ticks(m.At, m.At+1)
-	holds := func(ticks *pageTicks) bool { return ticks[0]&first|ticks[1]&second != 0 }
-	for slot, v := range x.views {
-		if v.relay == relay && holds(&x.reported[slot]) {
-			slots = append(slots, uint32(slot))
+	instant := x.ticks(m.At, m.At+1)
+	wasThere := func(s stint) bool { return s.relay == relay && s.ticks.within(instant) != pageTicks{} }
+	for i := range x.tangles {
+		if whole := &x.tangles[i]; whole.loose && slices.ContainsFunc(whole.stints, wasThere) {
+			slots = append(slots, whole.row)
 		}
 	}
-	for slot, whole := range x.several {
-		if slices.ContainsFunc(whole.stints, func(s stint) bool { return s.relay == relay && holds(&s.ticks) }) {
-			slots = append(slots, slot)
-		}
-	}
-	return slots
+	return x.sheet.appendOn(slots, relay, instant.first())
 }
 
 func (x *raster) bytes() int {

@@ -63,7 +63,7 @@ func (a *asking) scan(sets []*summary.Set, relays *relayNames) {
 		var found fared
 		j.judgeRow(t, slot, &found)
 		sum.setStatus(slot, own.count(sum, j, &found, slot, r.Hash(slot)))
-		t.hide(slot)
+		t.clear(slot)
 	}
 	j.countAll(t, r.Hashes(), sum)
 	j.answer(a.answer, r, sum)

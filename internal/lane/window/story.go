@@ -2,7 +2,6 @@ package window
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/symptom"
@@ -42,10 +41,19 @@ func (p page) ticksBefore(ms int64) int { return p.tick(ms-1) + 1 }
 
 func (p page) time(tick int) int64 { return p.covers.From + int64(tick)<<p.shift }
 
-// ticks returns the ticks of a time that overlaps the page, by half.
-func (p *page) ticks(from, to int64) (first, second Ticks) {
-	all, later := &ticksFrom[uint(p.tick(max(from, p.covers.From)))%pageLength], &ticksFrom[uint(p.tick(min(to, p.covers.To)-1))%pageLength+1]
-	return all[0] &^ later[0], all[1] &^ later[1]
+// bounds returns the first tick of a time that overlaps the page, and the one after its last.
+func (p *page) bounds(from, to int64) (first, end int) {
+	return int(uint(p.tick(max(from, p.covers.From))) % pageLength), int(uint(p.tick(min(to, p.covers.To)-1))%pageLength) + 1
+}
+
+// ticks returns the ticks of such a time.
+func (p *page) ticks(from, to int64) pageTicks {
+	first, end := p.bounds(from, to)
+	return ticksFrom[first].without(ticksFrom[end])
+}
+
+func (p *page) ticksOf(one *summary.Interval) pageTicks {
+	return p.ticks(one.From, one.From+int64(one.Length))
 }
 
 // ticksFrom has, by tick, that one and all later ones.
@@ -64,36 +72,29 @@ func (t *pageTicks) from(first uint) Ticks {
 	return t[0]>>(first%rulerTicks) | t[1]<<1<<(^first%rulerTicks)
 }
 
-// cutter does what from does for one ruler, in fewer steps. The ruler's ticks in the two halves never have the same bit, so one turn puts all in place.
-type cutter struct {
-	early, late Ticks
-	turn        int
-}
-
-func cutterOf(first uint, whole Ticks) cutter {
-	return cutter{whole << first, whole >> (rulerTicks - first), rulerTicks - int(first)}
-}
-
-func (c cutter) cut(t *pageTicks) Ticks {
-	return Ticks(bits.RotateLeft64(uint64(t[0]&c.early|t[1]&c.late), c.turn))
-}
-
-// onPage is the reverse of cut.
-func (c cutter) onPage(t Ticks) pageTicks {
-	turned := Ticks(bits.RotateLeft64(uint64(t), -c.turn))
-	return pageTicks{turned & c.early, turned & c.late}
+// edges returns the ticks that differ from the one before.
+func (t *pageTicks) edges() pageTicks {
+	return pageTicks{t[0] ^ t[0]<<1, t[1] ^ (t[1]<<1 | t[0]>>(rulerTicks-1))}
 }
 
 func (t *pageTicks) join(other *pageTicks) { t.add(other[0], other[1]) }
 
 func (t *pageTicks) add(first, second Ticks) { t[0], t[1] = t[0]|first, t[1]|second }
 
-// firstMissing returns the first of some ticks that the set lacks, or pageLength.
-func (t *pageTicks) firstMissing(first, second Ticks) int {
-	if missing := first &^ t[0]; missing != 0 {
-		return missing.First()
+func (t pageTicks) without(other pageTicks) pageTicks {
+	return pageTicks{t[0] &^ other[0], t[1] &^ other[1]}
+}
+
+func (t pageTicks) within(other pageTicks) pageTicks {
+	return pageTicks{t[0] & other[0], t[1] & other[1]}
+}
+
+// first is pageLength if it is empty.
+func (t *pageTicks) first() int {
+	if t[0] != 0 {
+		return t[0].First()
 	}
-	return rulerTicks + (second &^ t[1]).First()
+	return rulerTicks + t[1].First()
 }
 
 func (t *pageTicks) empty() bool { return t[0]|t[1] == 0 }
@@ -107,10 +108,25 @@ type story struct {
 	trails   []trail // in order of track
 }
 
+// addPart adds what another story has on some ticks. It must then be tidied.
+func (s *story) addPart(other *story, ticks pageTicks) {
+	if other.subscription != 0 {
+		s.stints = append(s.stints, stint{other.view, other.reported.within(ticks)})
+	}
+	for _, one := range other.stints {
+		s.stints = append(s.stints, stint{one.view, one.ticks.within(ticks)})
+	}
+	for i := range other.trails {
+		one := other.trails[i]
+		one.touched, one.grades = one.touched.within(ticks), grades{one.heavy.within(ticks), one.sharp.within(ticks), one.starved.within(ticks)}
+		s.trails = append(s.trails, one)
+	}
+}
+
 // tidy puts a story's lists in order, and joins what they have twice.
 func (s *story) tidy() {
 	s.stints = sortAndJoin(s.stints, compareStints, func(into, from *stint) { into.ticks.join(&from.ticks) })
-	s.trails = sortAndJoin(s.trails, compareTrails, (*trail).join)
+	s.trails = sortAndJoin(s.trails, func(a, b trail) int { return a.compare(&b) }, (*trail).join)
 }
 
 func sortAndJoin[T any](list []T, compare func(a, b T) int, join func(into, from *T)) []T {
@@ -130,8 +146,11 @@ func compareStints(a, b stint) int {
 	return cmp.Or(cmp.Compare(a.relay, b.relay), cmp.Compare(a.subscription, b.subscription))
 }
 
-func compareTrails(a, b trail) int {
-	return cmp.Or(cmp.Compare(a.track, b.track), cmp.Compare(bit(a.quiet), bit(b.quiet)))
+func (t *trail) compare(other *trail) int {
+	if t.track != other.track {
+		return cmp.Compare(t.track, other.track)
+	}
+	return cmp.Or(cmp.Compare(bit(t.quiet), bit(other.quiet)), cmp.Compare(t.joins, other.joins))
 }
 
 // stint is when a session had one of several views.
@@ -155,10 +174,12 @@ func (t *trail) join(other *trail) {
 	t.grades.join(&other.grades)
 }
 
-// firstMissing returns the first tick on which another trail has more, or pageLength.
-func (t *trail) firstMissing(other *trail) int {
-	missing := func(own, more *pageTicks) int { return own.firstMissing(more[0], more[1]) }
-	return min(missing(&t.touched, &other.touched), missing(&t.heavy, &other.heavy), missing(&t.sharp, &other.sharp), missing(&t.starved, &other.starved))
+// beyond returns the ticks on which the trail has more than another.
+func (t *trail) beyond(other *trail) (more pageTicks) {
+	for half := range more {
+		more[half] = t.touched[half]&^other.touched[half] | t.heavy[half]&^other.heavy[half] | t.sharp[half]&^other.sharp[half] | t.starved[half]&^other.starved[half]
+	}
+	return more
 }
 
 // grades is the parts of a trail that were more than touched.
@@ -170,10 +191,15 @@ func (g *grades) join(other *grades) {
 	g.starved.join(&other.starved)
 }
 
-// add notes a mark. It has no branch, since a lossy link's marks follow no pattern.
+// gradesOf returns all ticks or none for each of a mark's grades. It has no branch, since a lossy link's marks follow no pattern.
+func gradesOf(traits summary.Traits) (heavy, sharp, starved Ticks) {
+	heavy = -Ticks(bit(traits.Sign() != symptom.Light))
+	return heavy, heavy & -Ticks(bit(traits&summary.Vague == 0)), -Ticks(bit(traits&summary.Starved != 0))
+}
+
+// add notes a mark.
 func (g *grades) add(traits summary.Traits, first, second Ticks) {
-	ifHeavy := -Ticks(bit(traits.Sign() != symptom.Light))
-	ifSharp, ifStarved := ifHeavy&-Ticks(bit(traits&summary.Vague == 0)), -Ticks(bit(traits&summary.Starved != 0))
+	ifHeavy, ifSharp, ifStarved := gradesOf(traits)
 	g.heavy.add(first&ifHeavy, second&ifHeavy)
 	g.sharp.add(first&ifSharp, second&ifSharp)
 	g.starved.add(first&ifStarved, second&ifStarved)

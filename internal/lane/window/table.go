@@ -2,91 +2,123 @@ package window
 
 import (
 	"slices"
+	"sort"
 
 	"example.com/freezeframe/internal/diagnosis/symptom"
 	"example.com/freezeframe/internal/lane/summary"
-	"example.com/freezeframe/internal/lib/prefetch"
 )
 
-// table holds the stories of a lane's sessions, with a row for each. It is laid out by sender, so that a count reads
-// the few words that tell of a calm session, and the trails of only those who had a sign.
+// table holds the stories of a lane's sessions, with a row for each. A plain row has one view, which many share, and its signs are
+// only on the sheet. Any other is a tangle, which has a story of its own.
 //
-// Everything in it is a union of ticks. So intervals may be added in any order, and more than once.
+// Everything in it is a union of ticks. So intervals may be added more than once, and in any order but that a row's runs come before seatRows, and its marks after.
 type table struct {
 	page
 	*legend
-	// joined says, by sender, that the signs of loss on all their tracks go on one trail, if a session has one view.
+	// joined says, by sender, that the signs of loss on all their tracks go in one column, if a row is plain.
 	// That suits a probe that treats those tracks alike, as nearly all do. Senders beyond its end are not joined.
 	joined []bool
 
-	// By row, views has each session's only view, or else none or severalViews. Reported is for an only view.
-	views    []view
-	reported []pageTicks
-	// several has the whole stories of those who had several views. Columns have nothing of them.
-	several map[uint32]*tangle
-	// bySender has the joined trails, and a place for each session with any sign on that sender.
-	// Each sender has one column at first, and gets another when a probe reads only some kinds of their tracks.
+	rows    []row
+	tangles []tangle
+	// bySender has the joined columns. Each sender has one at first, and gets another when a probe reads only some kinds of their tracks.
 	bySender [][]column
-	// byTrack has the other trails: those of loss, and those of silence.
+	// byTrack has the other columns: those of loss, and those of silence.
 	byTrack [][2]column
+	sheet   sheet
+	// seatless says that it is never counted, so that all its rows may be loose.
+	seatless bool
+	// unseated lists the rows that have got a view since seatRows, some of them twice.
+	unseated []uint32
 }
 
-// tangle is a story that is tidied only when it is read, so that a client who invents views or tracks costs no more than a sort.
+// row is empty, plain, or stands for a tangle.
+type row struct {
+	view
+	reported pageTicks
+	// seat and tangle are one more than their numbers.
+	seat, tangle uint32
+}
+
+// tangle is a story that is tidied only now and then, so that a client who invents views or tracks costs no more than a sort.
 type tangle struct {
 	story
-	untidy bool
+	row uint32
+	// Only so many of its first stints and trails are in order.
+	tidyStints, tidyTrails int
+	// seats has one for each view, where the sheet has a copy of the story. If it is loose, it has none and is judged alone.
+	seats [mostSeatedViews]viewSeat
+	loose bool
 }
 
-// fewToSearch is how many of a tangle's stints or trails are searched for one to join. An honest client's then seldom need a sort.
-const fewToSearch = 16
+// viewSeat is none if it is the zero value.
+type viewSeat struct {
+	view
+	number uint32
+}
+
+func (s *tangle) seated() []viewSeat {
+	n := 0
+	for n < len(s.seats) && s.seats[n].subscription != 0 {
+		n++
+	}
+	return s.seats[:n]
+}
 
 func (s *tangle) addStint(more stint) {
-	for i := range s.stints[:min(len(s.stints), fewToSearch)] {
-		if known := &s.stints[i]; known.view == more.view {
-			known.ticks.join(&more.ticks)
-			return
-		}
+	if at, found := slices.BinarySearchFunc(s.stints[:s.tidyStints], more, compareStints); found {
+		s.stints[at].ticks.join(&more.ticks)
+		return
 	}
-	s.stints, s.untidy = append(s.stints, more), true
+	if s.stints = append(s.stints, more); len(s.stints) > 2*s.tidyStints {
+		s.tidied()
+	}
 }
 
 func (s *tangle) addTrail(more *trail) {
-	for i := range s.trails[:min(len(s.trails), fewToSearch)] {
-		if known := &s.trails[i]; known.track == more.track && known.quiet == more.quiet {
-			known.join(more)
-			return
-		}
+	if known := s.trailLike(more); known != nil {
+		known.join(more)
+		return
 	}
-	s.trails, s.untidy = append(s.trails, *more), true
+	if s.trails = append(s.trails, *more); len(s.trails) > 2*s.tidyTrails {
+		s.tidied()
+	}
 }
 
-var severalViews = view{subscription: ^uint32(0)}
+// trailLike seeks only among the trails that are in order.
+func (s *tangle) trailLike(other *trail) *trail {
+	at, found := sort.Find(s.tidyTrails, func(i int) int { return other.compare(&s.trails[i]) })
+	if !found {
+		return nil
+	}
+	return &s.trails[at]
+}
+
+func (s *tangle) tidied() *story {
+	if s.tidyStints < len(s.stints) || s.tidyTrails < len(s.trails) {
+		s.tidy()
+		s.tidyStints, s.tidyTrails = len(s.stints), len(s.trails)
+	}
+	return &s.story
+}
+
+// empty keeps the memory.
+func (s *tangle) empty(row uint32) {
+	*s = tangle{story: story{stints: s.stints[:0], trails: s.trails[:0]}, row: row}
+}
 
 // reset empties the table, and keeps its memory.
 func (t *table) reset(l *legend, p page) {
-	t.legend, t.page, t.joined, t.views, t.reported = l, p, nil, t.views[:0], t.reported[:0]
-	clear(t.several)
-	for i := range t.bySender {
-		t.bySender[i] = t.bySender[i][:1]
-		t.bySender[i][0].reset()
-	}
-	for i := range t.byTrack {
-		t.byTrack[i][0].reset()
-		t.byTrack[i][1].reset()
-	}
-	t.bySender, t.byTrack = t.bySender[:0], t.byTrack[:0]
+	t.legend, t.page, t.joined, t.rows, t.tangles, t.unseated = l, p, nil, t.rows[:0], t.tangles[:0], t.unseated[:0]
+	t.bySender, t.byTrack, t.seatless = t.bySender[:0], t.byTrack[:0], false
+	t.sheet.reset(min(max(0, p.ticksBefore(p.covers.To)), pageLength))
 }
 
 // grow makes room for so many rows, and for all of the legend's tracks.
 func (t *table) grow(rows int) {
-	t.views, t.reported = lengthened(t.views, rows), lengthened(t.reported, rows)
-	// Columns past the end are empty, and may have memory to reuse.
-	known := len(t.bySender)
-	senders, tracks := len(t.senders.list), len(t.tracks)
-	t.bySender, t.byTrack = slices.Grow(t.bySender, senders-len(t.bySender))[:senders], slices.Grow(t.byTrack, tracks-len(t.byTrack))[:tracks]
-	for sender := known; sender < senders; sender++ {
-		t.bySender[sender] = lengthened(t.bySender[sender], 1)
-		t.bySender[sender][0].kinds = allKinds
+	t.rows, t.byTrack = lengthened(t.rows, rows), lengthened(t.byTrack, len(t.tracks))
+	for len(t.bySender) < len(t.senders.list) {
+		t.bySender = append(t.bySender, []column{{kinds: allKinds}})
 	}
 }
 
@@ -107,36 +139,62 @@ func (t *table) viewOf(s mapped, run *summary.Interval) view {
 	return s.views[run.ID]
 }
 
-// attend adds a run of Watching, which must overlap what the table covers. If the row has any trail, it must not give it a second view.
-func (t *table) attend(row uint32, s mapped, run *summary.Interval) {
-	v := t.viewOf(s, run)
-	first, second := t.ticks(run.From, run.From+int64(run.Length))
-	switch only := t.views[row]; {
+// tangleOf makes a row a tangle, if it is not one. It must have no seat as a plain row.
+func (t *table) tangleOf(number uint32) *tangle {
+	r := &t.rows[number]
+	if r.tangle != 0 {
+		return &t.tangles[r.tangle-1]
+	}
+	t.tangles = slices.Grow(t.tangles, 1)[:len(t.tangles)+1]
+	s := &t.tangles[len(t.tangles)-1]
+	if s.empty(number); r.subscription != 0 {
+		s.addStint(stint{r.view, r.reported})
+	}
+	*r = row{tangle: uint32(len(t.tangles))}
+	return s
+}
+
+// getsSecondView reports whether a run is one that a plain row cannot take. Its signs would have to be told apart by track again.
+func (t *table) getsSecondView(s mapped, run *summary.Interval) bool {
+	r := &t.rows[run.Slot]
+	return r.seat != 0 && r.view != t.viewOf(s, run)
+}
+
+// attend adds a run of Watching, which must overlap what the table covers.
+func (t *table) attend(number uint32, s mapped, run *summary.Interval) {
+	v, ticks := t.viewOf(s, run), t.ticksOf(run)
+	switch r := &t.rows[number]; {
 	case v.subscription == 0 || run.Length <= 0:
-	case only == v || only.subscription == 0:
-		t.views[row] = v
-		t.reported[row].add(first, second)
-	case only == severalViews:
-		t.several[row].addStint(stint{v, pageTicks{first, second}})
-	default:
-		if t.several == nil {
-			t.several = map[uint32]*tangle{}
+	case r.view == v:
+		if r.seat != 0 {
+			t.sheet.drawRun(r.seat-1, ticks.without(r.reported))
 		}
-		t.several[row] = &tangle{story{stints: []stint{{only, t.reported[row]}, {v, pageTicks{first, second}}}}, true}
-		t.views[row], t.reported[row] = severalViews, pageTicks{}
+		r.reported.join(&ticks)
+	case *r == row{}:
+		r.view, r.reported, t.unseated = v, ticks, append(t.unseated, number)
+	default:
+		whole := t.tangleOf(number)
+		whole.addStint(stint{v, ticks})
+		if at := slices.IndexFunc(whole.seated(), func(s viewSeat) bool { return s.view == v }); at >= 0 {
+			t.sheet.drawRun(whole.seats[at].number, ticks)
+		} else if !whole.loose {
+			t.unseated = append(t.unseated, number)
+		}
 	}
 }
 
-// trailOf returns a mark as a trail. It is on noTrack if nobody is judged on its stream.
-func (t *table) trailOf(s mapped, mark *summary.Interval) trail {
-	one := trail{track: s.trackOf(mark), quiet: mark.Traits.Sign() == symptom.Quiet}
-	one.touched[0], one.touched[1] = t.ticks(mark.From, mark.From+int64(mark.Length))
+// trailOf returns a mark as a trail.
+func (t *table) trailOf(of track, mark *summary.Interval) trail {
+	one := trail{track: of, quiet: isSilence(mark), touched: t.ticksOf(mark)}
 	one.add(mark.Traits, one.touched[0], one.touched[1])
 	return one
 }
 
+func isSilence(mark *summary.Interval) bool { return mark.Traits.Sign() == symptom.Quiet }
+
 func (t *table) kindOf(of track) kinds { return kindsOf(t.streams.list[of.index()].Kind) }
 
+// trackOf returns noTrack if nobody is judged on a mark's stream.
 func (s mapped) trackOf(mark *summary.Interval) track {
 	if mark.ID >= uint32(len(s.tracks)) || mark.Length <= 0 {
 		return noTrack
@@ -144,48 +202,43 @@ func (s mapped) trackOf(mark *summary.Interval) track {
 	return s.tracks[mark.ID]
 }
 
-// mark adds a mark, which must overlap what the table covers. It is joined only if the row's view has been added before.
-func (t *table) mark(row uint32, s mapped, mark *summary.Interval) {
-	switch one, only := t.trailOf(s, mark), t.views[row]; {
-	case one.track == noTrack:
-	case only == severalViews:
-		t.several[row].addTrail(&one)
-	default:
-		joined, columns := !one.quiet && t.joins(only, one.track), t.bySender[one.track.sender()]
+// mark adds a mark, which must overlap what the table covers.
+func (t *table) mark(number uint32, s mapped, mark *summary.Interval) {
+	switch of, r := s.trackOf(mark), &t.rows[number]; {
+	case of == noTrack:
+	case r.seat != 0:
+		columns, kind := t.columnsFor(r.view, of, mark)
 		for i := range columns {
-			switch c := &columns[i]; {
-			case c.kinds&t.kindOf(one.track) == 0:
-			case joined:
-				c.add(row, &one)
-			default:
-				c.headOf(row).graded |= hasTracks
-				t.byTrack[one.track.index()][bit(one.quiet)].add(row, &one)
+			if c := &columns[i]; c.has(kind) {
+				t.sheet.drawMark(c, r.seat-1, t.strokeOf(mark))
 			}
+		}
+	default:
+		whole, one := t.tangleOf(number), t.trailOf(of, mark)
+		whole.addTrail(&one)
+		for _, seat := range whole.seated() {
+			t.drawTrail(seat, &one)
 		}
 	}
 }
 
-// fetchTrails asks the processor for the trails that a batch of marks will join, one step of the way for all of them at a time.
-func (t *table) fetchTrails(s mapped, batch []summary.Interval) {
-	type trailAt struct {
-		*column
-		index int
+// columnsFor returns where a plain row's mark goes: in those of the columns that have its kind. A sign on a track that it does not take in does not count.
+func (t *table) columnsFor(v view, of track, mark *summary.Interval) ([]column, kinds) {
+	switch {
+	case !t.takes(v, of):
+		return nil, 0
+	case isSilence(mark):
+		return t.byTrack[of.index()][1:], 0
+	case t.joinsSender(of.sender()):
+		return t.bySender[of.sender()], t.kindOf(of)
 	}
-	var all [len(summary.Batch{})]trailAt
-	found := all[:0]
-	for i := range batch {
-		if of := s.trackOf(&batch[i]); of != noTrack {
-			c := &t.bySender[of.sender()][0]
-			if index := c.find(batch[i].Slot); index >= 0 {
-				prefetch.Of(&c.heads[index]).Fetch()
-				found = append(found, trailAt{c, index})
-			}
-		}
-	}
-	for _, one := range found {
-		if at := one.heads[one.index].graded / 2; at != 0 {
-			prefetch.Of(&one.grades[at-1]).Fetch()
-		}
+	return t.byTrack[of.index()][:1], 0
+}
+
+// drawTrail copies a tangle's trail to one of its seats.
+func (t *table) drawTrail(seat viewSeat, one *trail) {
+	if t.takes(seat.view, one.track) {
+		t.sheet.drawTrail(&t.byTrack[one.track.index()][bit(one.quiet)], seat.number, one)
 	}
 }
 
@@ -193,12 +246,8 @@ func (t *table) joinsSender(sender uint32) bool {
 	return int(sender) < len(t.joined) && t.joined[sender]
 }
 
-// joins reports whether the loss on a track of a session with one view goes on the sender's trail. Loss on a track that it did not take in does not count.
-func (t *table) joins(only view, of track) bool {
-	if !t.joinsSender(of.sender()) {
-		return false
-	}
-	taken := &t.subscriptions[only.subscription]
+func (t *table) takes(v view, of track) bool {
+	taken := &t.subscriptions[v.subscription]
 	if of.index() < lowTrackCount {
 		return taken.lowTracks&of.lowBit() != 0
 	}
@@ -206,140 +255,99 @@ func (t *table) joins(only view, of track) bool {
 	return found
 }
 
-// firstMissingOfRun returns the first tick on which a run would add to its row, or pageLength.
-func (t *table) firstMissingOfRun(s mapped, run *summary.Interval) int {
-	var known pageTicks
-	switch v, only := t.viewOf(s, run), t.views[run.Slot]; only {
-	case v:
-		known = t.reported[run.Slot]
-	case severalViews:
-		stints := t.tidied(run.Slot).stints
+// missingOfRun returns the ticks on which a run would add to its row.
+func (t *table) missingOfRun(s mapped, run *summary.Interval) pageTicks {
+	v, r, ticks := t.viewOf(s, run), &t.rows[run.Slot], t.ticksOf(run)
+	if r.tangle != 0 {
+		stints := t.tangleOf(run.Slot).tidied().stints
 		if i, found := slices.BinarySearchFunc(stints, stint{view: v}, compareStints); found {
-			known = stints[i].ticks
+			return ticks.without(stints[i].ticks)
 		}
+	} else if r.view == v {
+		return ticks.without(r.reported)
 	}
-	return known.firstMissing(t.ticks(run.From, run.From+int64(run.Length)))
+	return ticks
 }
 
-// firstMissingOfMark is the same for a mark.
-func (t *table) firstMissingOfMark(s mapped, mark *summary.Interval) int {
-	switch one, only := t.trailOf(s, mark), t.views[mark.Slot]; {
-	case one.track == noTrack:
-		return pageLength
-	case only == severalViews:
-		var known trail
-		trails := t.tidied(mark.Slot).trails
-		if i, found := slices.BinarySearchFunc(trails, one, compareTrails); found {
-			known = trails[i]
+// missingOfMark is the same for a mark.
+func (t *table) missingOfMark(s mapped, mark *summary.Interval) (missing pageTicks) {
+	switch of, r := s.trackOf(mark), &t.rows[mark.Slot]; {
+	case of == noTrack:
+	case r.seat != 0:
+		columns, kind := t.columnsFor(r.view, of, mark)
+		for i := range columns {
+			if c := &columns[i]; c.has(kind) {
+				c.addMissing(&missing, r.seat-1, t.strokeOf(mark))
+			}
 		}
-		return known.firstMissing(&one)
-	case one.quiet || !t.joins(only, one.track):
-		return t.byTrack[one.track.index()][bit(one.quiet)].firstMissing(mark.Slot, &one)
 	default:
-		first, columns := pageLength, t.bySender[one.track.sender()]
-		for i := range columns {
-			if c := &columns[i]; c.kinds&t.kindOf(one.track) != 0 {
-				first = min(first, c.firstMissing(mark.Slot, &one))
+		one := t.trailOf(of, mark)
+		if r.tangle != 0 {
+			if known := t.tangleOf(mark.Slot).trailLike(&one); known != nil {
+				return one.beyond(known)
 			}
 		}
-		return first
+		return one.touched
+	}
+	return missing
+}
+
+// clear empties a row. Its seats are never used again.
+func (t *table) clear(number uint32) {
+	r := &t.rows[number]
+	if r.seat != 0 {
+		t.sheet.vacate(r.seat - 1)
+	}
+	if *r = (row{tangle: r.tangle}); r.tangle != 0 {
+		whole := t.tangleOf(number)
+		t.vacate(whole)
+		whole.empty(number)
 	}
 }
 
-// addSession is addAll for one slot's intervals.
-func (t *table) addSession(row, slot uint32, sets []mapped, wanted func(*summary.Interval) bool) {
-	for _, s := range sets {
-		s.set.Watching.OfSession(slot, t.covers, func(run *summary.Interval) {
-			if wanted(run) {
-				t.attend(row, s, run)
-			}
-		})
+func (t *table) vacate(whole *tangle) {
+	for _, seat := range whole.seated() {
+		t.sheet.vacate(seat.number)
 	}
-	for _, s := range sets {
-		s.set.Marks.OfSession(slot, t.covers, func(mark *summary.Interval) {
-			if wanted(mark) {
-				t.mark(row, s, mark)
-			}
-		})
+	whole.seats = [mostSeatedViews]viewSeat{}
+}
+
+// read returns a row's story, which is right at least on some ticks. It may use the spare one's memory.
+func (t *table) read(number uint32, ticks pageTicks, spare *story) *story {
+	r := &t.rows[number]
+	if r.tangle != 0 {
+		return t.tangleOf(number).tidied()
 	}
-}
-
-// hide has a row's session be absent.
-func (t *table) hide(row uint32) {
-	t.views[row], t.reported[row] = view{}, pageTicks{}
-	delete(t.several, row)
-}
-
-// clear empties a row.
-func (t *table) clear(row uint32) {
-	t.hide(row)
-	t.eachColumn(func(c *column) { c.clear(row) })
-}
-
-func (t *table) eachColumn(visit func(*column)) {
-	for _, columns := range t.bySender {
-		for i := range columns {
-			visit(&columns[i])
+	*spare = story{view: r.view, reported: r.reported, stints: spare.stints[:0], trails: spare.trails[:0]}
+	if r.seat == 0 {
+		return spare
+	}
+	add := func(c *column, of track, quiet bool) {
+		if one := c.trailOf(r.seat-1, ticks); !one.touched.empty() {
+			one.track, one.quiet, one.joins = of, quiet, c.kinds
+			spare.trails = append(spare.trails, one)
 		}
 	}
-	for i := range t.byTrack {
-		visit(&t.byTrack[i][0])
-		visit(&t.byTrack[i][1])
-	}
-}
-
-// tidied returns the story of a row that has several views.
-func (t *table) tidied(row uint32) *story {
-	s := t.several[row]
-	if s.untidy {
-		s.tidy()
-		s.untidy = false
-	}
-	return &s.story
-}
-
-// read copies a row into a story, whose memory it reuses.
-func (t *table) read(row uint32, s *story) {
-	if only := t.views[row]; only != severalViews {
-		s.view, s.reported, s.stints = only, t.reported[row], s.stints[:0]
-		s.trails = t.appendTrails(s.trails[:0], row, t.subscriptions[only.subscription].tracks)
-		return
-	}
-	whole := t.tidied(row)
-	*s = story{stints: append(s.stints[:0], whole.stints...), trails: append(s.trails[:0], whole.trails...)}
-}
-
-// appendTrails appends a row's trails on some tracks, which are in order.
-func (t *table) appendTrails(trails []trail, row uint32, tracks []track) []trail {
 	var passed kinds // of the present sender's tracks
-	byTrack := false
+	tracks := t.subscriptions[r.subscription].tracks
 	for n, of := range tracks {
 		if n == 0 || of.sender() != tracks[n-1].sender() {
-			passed, byTrack = 0, false
+			passed = 0
 		}
 		columns, kind := t.bySender[of.sender()], t.kindOf(of)
 		for i := range columns {
 			if c := &columns[i]; c.kinds&kind != 0 && c.kinds&passed == 0 {
-				at := c.find(row)
-				trails, byTrack = c.appendTrail(trails, at, of, false), byTrack || at >= 0 && c.heads[at].graded&hasTracks != 0
+				add(c, of, false)
 			}
 		}
-		if passed |= kind; byTrack {
-			trails = t.appendOwnTrails(trails, row, of)
-		}
+		passed |= kind
+		add(&t.byTrack[of.index()][0], of, false)
+		add(&t.byTrack[of.index()][1], of, true)
 	}
-	return trails
-}
-
-// appendOwnTrails appends a row's trails on one track, but not a joined one.
-func (t *table) appendOwnTrails(trails []trail, row uint32, of track) []trail {
-	loss, silence := &t.byTrack[of.index()][0], &t.byTrack[of.index()][1]
-	return silence.appendTrail(loss.appendTrail(trails, loss.find(row), of, false), silence.find(row), of, true)
+	return spare
 }
 
 func (t *table) bytes() int {
-	const row, tangle = 24, 768
-	n := row*cap(t.views) + tangle*len(t.several)
-	t.eachColumn(func(c *column) { n += c.bytes() })
-	return n
+	const row, tangle, tile = 32, 768, 24
+	return row*cap(t.rows) + tangle*len(t.tangles) + t.sheet.bytes() + tile*t.sheet.listedTiles
 }

@@ -1,0 +1,86 @@
+package window
+
+import (
+	"math/bits"
+
+	"example.com/freezeframe/internal/diagnosis/verdict"
+)
+
+// roll is some rows, and the sums of their hashes if they were all spared or all affected.
+type roll struct {
+	rows             rowSet
+	spared, affected verdict.WitnessSum
+}
+
+// flip takes out those of some rows that it has, and adds the others. It leaves their set empty.
+func (r *roll) flip(rows rowSet, hashes [][2]uint64) {
+	r.rows = lengthened(r.rows, len(rows))
+	// These are by whether the rows were in.
+	var spared, affected [2]verdict.WitnessSum
+	for i, flipped := range rows {
+		for was, rest := range [...]uint64{flipped &^ r.rows[i], flipped & r.rows[i]} {
+			for ; rest != 0; rest &= rest - 1 {
+				hash := hashes[64*i+bits.TrailingZeros64(rest)]
+				spared[was].Add(hash, false)
+				affected[was].Add(hash, true)
+			}
+		}
+		r.rows[i], rows[i] = r.rows[i]^flipped, 0
+	}
+	r.spared.Merge(difference(spared[0], spared[1]))
+	r.affected.Merge(difference(affected[0], affected[1]))
+}
+
+func difference(a, b verdict.WitnessSum) verdict.WitnessSum {
+	return verdict.WitnessSum{a[0] - b[0], a[1] - b[1]}
+}
+
+// flipRows flips the rows of some of a block's seats. Two seats of one row cancel out.
+func (s *sheet) flipRows(rows rowSet, block int, seats seatSet) {
+	all := (*[blockSeats]uint32)(s.rows[block*blockSeats:])
+	for ; seats != 0; seats &= seats - 1 {
+		row := all[bits.TrailingZeros64(uint64(seats))%blockSeats]
+		rows[row/64] ^= 1 << (row % 64)
+	}
+}
+
+// takeRoll makes a roll of some seats of each block. They are mostly few or nearly all, and then it goes through the others.
+// Spare must be an empty set with room for all rows, and is left so.
+func (s *sheet) takeRoll(r *roll, byBlock []seatSet, spare rowSet, hashes [][2]uint64) {
+	var lead int32
+	for number, seats := range byBlock {
+		b := &s.blocks[number]
+		s.flipRows(spare, number, b.given&^b.summed)
+		lead, b.summed = lead+2*seats.len()-b.given.len(), b.given
+	}
+	s.everybody.flip(spare, hashes)
+	if *r = (roll{rows: r.rows[:0]}); lead > 0 {
+		*r = roll{append(r.rows, s.everybody.rows...), s.everybody.spared, s.everybody.affected}
+	}
+	for number, seats := range byBlock {
+		if lead > 0 {
+			seats ^= s.blocks[number].given
+		}
+		s.flipRows(spare, number, seats)
+	}
+	r.flip(spare, hashes)
+}
+
+// rowSet has a bit for each row.
+type rowSet []uint64
+
+// forRows returns the set with room for so many rows.
+func (s rowSet) forRows(rows int) rowSet { return lengthened(s, (rows+63)/64) }
+
+func (s rowSet) has(row uint32) bool { return int(row/64) < len(s) && s[row/64]>>(row%64)&1 != 0 }
+
+func (s rowSet) set(row uint32, in bool) {
+	s[row/64] = s[row/64]&^(1<<(row%64)) | uint64(bit(in))<<(row%64)
+}
+
+// join adds another set, for which it must have room.
+func (s rowSet) join(other rowSet) {
+	for i, rows := range other {
+		s[i] |= rows
+	}
+}

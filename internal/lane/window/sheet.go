@@ -1,0 +1,242 @@
+package window
+
+import (
+	"math/bits"
+	"slices"
+	"unsafe"
+
+	"example.com/freezeframe/internal/lane/summary"
+)
+
+// sheet has a table's rows on their side, so that a count judges 64 sessions at once and reads only the ticks of its ruler.
+// A word is one tick of a block of seats, with a bit for each. A session has a seat for each of its views.
+type sheet struct {
+	// ticks is how many words a block has for one thing.
+	ticks  int
+	blocks []block
+	// rows has, by seat, whose it is.
+	rows    []uint32
+	vacated int
+	// reported is by block and then by tick. The signs are in the table's columns.
+	reported []seatSet
+	// wanted is by subscription, and counts the seats that have been asked for.
+	// filling is by group, and has one more than the number of the block that gets the next seat.
+	wanted, filling []uint32
+	// everybody has the rows of the seats that blocks have summed.
+	everybody roll
+
+	// Tiles are cut from the slabs. So many of those are in use, and uncut is the rest of the last.
+	slabs       [][]signSet
+	usedSlabs   int
+	uncut       []signSet
+	listedTiles int
+}
+
+// seatSet has a bit for each of a block's seats.
+type seatSet uint64
+
+const blockSeats = 64
+
+func (s seatSet) len() int32 { return int32(bits.OnesCount64(uint64(s))) }
+
+// block is seats of one group.
+type block struct {
+	group group
+	// given has all the seats that have been given out, and taken those that have not been vacated since.
+	given, taken, summed seatSet
+	sections             []section
+}
+
+// group is twice a subscription, plus one for the seats of tangles. Those have their signs in other columns.
+type group uint32
+
+func (g group) subscription() uint32 { return uint32(g / 2) }
+
+func (g group) tangled() bool { return g%2 != 0 }
+
+// section is a block's seats on one relay.
+type section struct {
+	relay uint32
+	seats seatSet
+}
+
+// column has the signs on a track, or on some kinds of a sender's.
+type column struct {
+	// kinds is set only in a sender's column.
+	kinds kinds
+	// tiles is by block and then by tick. It is nil for a block that has no sign.
+	tiles [][]signSet
+}
+
+func (c *column) has(kind kinds) bool { return c.kinds&kind == kind }
+
+func (c *column) tile(block int) []signSet {
+	if block >= len(c.tiles) {
+		return nil
+	}
+	return c.tiles[block]
+}
+
+// signSet is one tick of a block's trails.
+type signSet struct{ touched, heavy, sharp, starved seatSet }
+
+func (s *sheet) reset(ticks int) {
+	*s = sheet{
+		// The spare tick keeps the same tick of all tiles from competing for one place in the processor's caches.
+		ticks: ticks + 1, blocks: s.blocks[:0], rows: s.rows[:0], reported: s.reported[:0],
+		wanted: s.wanted[:0], filling: s.filling[:0], everybody: roll{rows: s.everybody.rows[:0]}, slabs: s.slabs,
+	}
+}
+
+// addSeat returns the number of a new one.
+func (s *sheet) addSeat(row uint32, of group, relay uint32) uint32 {
+	s.filling = lengthened(s.filling, int(of)+1)
+	if at := s.filling[of]; at == 0 || s.blocks[at-1].given == ^seatSet(0) {
+		s.blocks = append(s.blocks, block{group: of})
+		s.rows, s.reported = lengthened(s.rows, len(s.blocks)*blockSeats), lengthened(s.reported, len(s.blocks)*s.ticks)
+		s.filling[of] = uint32(len(s.blocks))
+	}
+	b := &s.blocks[s.filling[of]-1]
+	place, on := uint32(b.given.len()), len(b.sections)-1
+	if on < 0 || b.sections[on].relay != relay {
+		if on = slices.IndexFunc(b.sections, func(s section) bool { return s.relay == relay }); on < 0 {
+			on, b.sections = len(b.sections), append(b.sections, section{relay: relay})
+		}
+	}
+	b.given, b.taken, b.sections[on].seats = b.given|1<<place, b.taken|1<<place, b.sections[on].seats|1<<place
+	number := (s.filling[of]-1)*blockSeats + place
+	s.rows[number] = row
+	return number
+}
+
+func (s *sheet) vacate(seat uint32) {
+	s.blocks[seat/blockSeats].taken &^= 1 << (seat % blockSeats)
+	s.vacated++
+}
+
+func (s *sheet) reportedBy(block int) []seatSet { return s.reported[block*s.ticks:][:s.ticks] }
+
+func (s *sheet) drawRun(seat uint32, ticks pageTicks) {
+	words := s.reportedBy(int(seat / blockSeats))
+	for half, rest := range ticks {
+		for ; rest != 0; rest &= rest - 1 {
+			words[half*rulerTicks+rest.First()] |= 1 << (seat % blockSeats)
+		}
+	}
+}
+
+// tileFor gives a block a tile in a column, if it has none.
+func (s *sheet) tileFor(c *column, block int) []signSet {
+	if tile := c.tile(block); tile != nil {
+		return tile
+	}
+	if len(s.uncut) < s.ticks {
+		s.uncut = s.nextSlab()
+	}
+	s.listedTiles -= cap(c.tiles)
+	c.tiles = lengthened(c.tiles, len(s.blocks))
+	s.listedTiles += cap(c.tiles)
+	c.tiles[block], s.uncut = s.uncut[:s.ticks:s.ticks], s.uncut[s.ticks:]
+	clear(c.tiles[block])
+	return c.tiles[block]
+}
+
+// slabSigns is a little under 32 KB, and holds seven tiles of a page.
+const slabSigns = 7 * (pageLength + 1)
+
+func (s *sheet) nextSlab() []signSet {
+	if s.usedSlabs == len(s.slabs) {
+		s.slabs = append(s.slabs, make([]signSet, slabSigns))
+	}
+	s.usedSlabs++
+	return s.slabs[s.usedSlabs-1]
+}
+
+// stroke is a mark on a page: its ticks, and all seats or none for each of its grades.
+type stroke struct {
+	from, to              int
+	heavy, sharp, starved seatSet
+}
+
+func (p *page) strokeOf(mark *summary.Interval) stroke {
+	heavy, sharp, starved := gradesOf(mark.Traits)
+	from, to := p.bounds(mark.From, mark.From+int64(mark.Length))
+	return stroke{from, to, seatSet(heavy), seatSet(sharp), seatSet(starved)}
+}
+
+func (s *sheet) drawMark(c *column, seat uint32, mark stroke) {
+	own := seatSet(1) << (seat % blockSeats)
+	heavy, sharp, starved := mark.heavy&own, mark.sharp&own, mark.starved&own
+	signs := s.tileFor(c, int(seat/blockSeats))[mark.from:mark.to]
+	for i := range signs {
+		to := &signs[i]
+		to.touched |= own
+		to.heavy |= heavy
+		to.sharp |= sharp
+		to.starved |= starved
+	}
+}
+
+// addMissing adds the ticks on which drawMark would change anything.
+func (c *column) addMissing(missing *pageTicks, seat uint32, mark stroke) {
+	tile := c.tile(int(seat / blockSeats))
+	for tick := mark.from; tick < mark.to; tick++ {
+		known := &noSigns[0]
+		if tile != nil {
+			known = &tile[tick]
+		}
+		lacking := ^known.touched | mark.heavy&^known.heavy | mark.sharp&^known.sharp | mark.starved&^known.starved
+		missing[tick/rulerTicks%2] |= Ticks(lacking>>(seat%blockSeats)&1) << (tick % rulerTicks)
+	}
+}
+
+func (s *sheet) drawTrail(c *column, seat uint32, one *trail) {
+	tile, place := s.tileFor(c, int(seat/blockSeats)), seat%blockSeats
+	for half, rest := range one.touched {
+		for ; rest != 0; rest &= rest - 1 {
+			tick := rest.First() % rulerTicks
+			to := &tile[half*rulerTicks+tick]
+			to.touched |= 1 << place
+			to.heavy |= seatSet(one.heavy[half]>>tick&1) << place
+			to.sharp |= seatSet(one.sharp[half]>>tick&1) << place
+			to.starved |= seatSet(one.starved[half]>>tick&1) << place
+		}
+	}
+}
+
+// trailOf reads a seat's trail on some ticks.
+func (c *column) trailOf(seat uint32, ticks pageTicks) (one trail) {
+	tile, place := c.tile(int(seat/blockSeats)), seat%blockSeats
+	if tile == nil {
+		return one
+	}
+	for half, rest := range ticks.without(ticksFrom[len(tile)-1]) {
+		var touched, heavy, sharp, starved Ticks
+		for ; rest != 0; rest &= rest - 1 {
+			tick := rest.First() % rulerTicks
+			from := &tile[half*rulerTicks+tick]
+			touched, heavy = touched|Ticks(from.touched>>place&1)<<tick, heavy|Ticks(from.heavy>>place&1)<<tick
+			sharp, starved = sharp|Ticks(from.sharp>>place&1)<<tick, starved|Ticks(from.starved>>place&1)<<tick
+		}
+		one.touched[half], one.heavy[half], one.sharp[half], one.starved[half] = touched, heavy, sharp, starved
+	}
+	return one
+}
+
+// appendOn appends the rows of the seats on a relay that reported on a tick.
+func (s *sheet) appendOn(rows []uint32, relay uint32, tick int) []uint32 {
+	for number := range s.blocks {
+		b := &s.blocks[number]
+		if on := slices.IndexFunc(b.sections, func(s section) bool { return s.relay == relay }); on >= 0 {
+			for seats := b.sections[on].seats & b.taken & s.reportedBy(number)[tick]; seats != 0; seats &= seats - 1 {
+				rows = append(rows, s.rows[number*blockSeats+bits.TrailingZeros64(uint64(seats))])
+			}
+		}
+	}
+	return rows
+}
+
+func (s *sheet) bytes() int {
+	const block, word, row = 256, 8, 4
+	return block*cap(s.blocks) + word*cap(s.reported) + row*cap(s.rows) + len(s.slabs)*slabSigns*int(unsafe.Sizeof(signSet{}))
+}
