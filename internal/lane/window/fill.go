@@ -28,7 +28,6 @@ func (t *table) addAll(sets []mapped, admits func(*summary.Interval) bool, limit
 	t.seatRows()
 	for _, s := range sets {
 		s.set.Marks.Batches(t.covers, batch, func(marks []summary.Interval) {
-			t.fetchSigns(s, marks)
 			for i := range marks {
 				if mark := &marks[i]; wanted(mark) {
 					t.mark(mark.Slot, s, mark)

@@ -152,22 +152,33 @@ func (s *sheet) nextSlab() []signSet {
 	return s.slabs[s.usedSlabs-1]
 }
 
-// stroke is a mark on a page: its ticks, and all seats or none for each of its grades.
+// stroke is a mark on a page. It is small enough to stay in registers.
 type stroke struct {
-	from, to              int
-	heavy, sharp, starved seatSet
+	from, to int
+	traits   summary.Traits
 }
 
 func (p *page) strokeOf(mark *summary.Interval) stroke {
-	heavy, sharp, starved := gradesOf(mark.Traits)
 	from, to := p.bounds(mark.From, mark.From+int64(mark.Length))
-	return stroke{from, to, seatSet(heavy), seatSet(sharp), seatSet(starved)}
+	return stroke{from, to, mark.Traits}
 }
 
+// signsOf has, by a mark's traits, all seats or none for each of its signs.
+var signsOf = func() (table [256]signSet) {
+	for traits := range table {
+		heavy, sharp, starved := gradesOf(summary.Traits(traits))
+		table[traits] = signSet{^seatSet(0), seatSet(heavy), seatSet(sharp), seatSet(starved)}
+	}
+	return table
+}()
+
 func (s *sheet) drawMark(c *column, seat uint32, mark stroke) {
-	own := seatSet(1) << (seat % blockSeats)
-	heavy, sharp, starved := mark.heavy&own, mark.sharp&own, mark.starved&own
-	signs := s.tileFor(c, int(seat/blockSeats))[mark.from:mark.to]
+	tile := c.tile(int(seat / blockSeats))
+	if tile == nil {
+		tile = s.tileFor(c, int(seat/blockSeats))
+	}
+	own, its, signs := seatSet(1)<<(seat%blockSeats), &signsOf[mark.traits], tile[mark.from:mark.to]
+	heavy, sharp, starved := its.heavy&own, its.sharp&own, its.starved&own
 	for i := range signs {
 		to := &signs[i]
 		to.touched |= own
@@ -179,13 +190,13 @@ func (s *sheet) drawMark(c *column, seat uint32, mark stroke) {
 
 // addMissing adds the ticks on which drawMark would change anything.
 func (c *column) addMissing(missing *pageTicks, seat uint32, mark stroke) {
-	tile := c.tile(int(seat / blockSeats))
+	tile, its := c.tile(int(seat/blockSeats)), &signsOf[mark.traits]
 	for tick := mark.from; tick < mark.to; tick++ {
 		known := &noSigns[0]
 		if tile != nil {
 			known = &tile[tick]
 		}
-		lacking := ^known.touched | mark.heavy&^known.heavy | mark.sharp&^known.sharp | mark.starved&^known.starved
+		lacking := ^known.touched | its.heavy&^known.heavy | its.sharp&^known.sharp | its.starved&^known.starved
 		missing[tick/rulerTicks%2] |= Ticks(lacking>>(seat%blockSeats)&1) << (tick % rulerTicks)
 	}
 }

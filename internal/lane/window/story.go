@@ -31,13 +31,13 @@ func pageOf(r Ruler) (_ page, fits bool) {
 
 func (p page) reads() clock.Span { return endsTelling(p.covers) }
 
-func (p page) tick(ms int64) int { return int((ms - p.covers.From) >> (p.shift % 64)) }
+func (p *page) tick(ms int64) int { return int((ms - p.covers.From) >> (p.shift % 64)) }
 
 // firstTickOf is for an interval that overlaps the page.
-func (p page) firstTickOf(one *summary.Interval) int { return p.tick(max(one.From, p.covers.From)) }
+func (p *page) firstTickOf(one *summary.Interval) int { return p.tick(max(one.From, p.covers.From)) }
 
 // ticksBefore counts the ticks that begin before a time.
-func (p page) ticksBefore(ms int64) int { return p.tick(ms-1) + 1 }
+func (p *page) ticksBefore(ms int64) int { return p.tick(ms-1) + 1 }
 
 func (p page) time(tick int) int64 { return p.covers.From + int64(tick)<<p.shift }
 

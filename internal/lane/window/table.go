@@ -214,11 +214,15 @@ func (t *table) mark(number uint32, s mapped, mark *summary.Interval) {
 			}
 		}
 	default:
-		whole, one := t.tangleOf(number), t.trailOf(of, mark)
-		whole.addTrail(&one)
-		for _, seat := range whole.seated() {
-			t.drawTrail(seat, &one)
-		}
+		t.markTangle(t.tangleOf(number), of, mark)
+	}
+}
+
+func (t *table) markTangle(whole *tangle, of track, mark *summary.Interval) {
+	one := t.trailOf(of, mark)
+	whole.addTrail(&one)
+	for _, seat := range whole.seated() {
+		t.drawTrail(seat, &one)
 	}
 }
 
