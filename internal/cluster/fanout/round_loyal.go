@@ -130,6 +130,12 @@ func (p *quorumRead) loyalOrder(ctx context.Context) map[uint32][]string {
 			return slices.Contains(near, addr) && (!stalled(addr) || !slices.ContainsFunc(near, quick))
 		}
 		able[shard] = p.router.health.notFarBehind(shard, p.replies(shard), eligible)
+		// The copies are in the order in which they stand for election. Any other than the first would make rasters for half a second's use.
+		copies := p.tallies[shard].copies
+		next := slices.IndexFunc(copies, func(addr string) bool { return slices.Contains(able[shard], addr) })
+		if next >= 0 && p.router.Distance() == 0 {
+			able[shard] = []string{copies[next]}
+		}
 	}
 	maps.DeleteFunc(able, func(_ uint32, addrs []string) bool { return len(addrs) == 0 })
 	order := make(map[uint32][]string, len(p.tallies))

@@ -154,20 +154,29 @@ func TestALightRoundGoesToTheNodesOwnCopiesUnlessTheyAreBehind(t *testing.T) {
 	})
 }
 
-func TestACrowdsProbesGoToTheLeaders(t *testing.T) {
+func TestACrowdsProbesGoToTheLeadersOrToThoseWhoWillFollowThem(t *testing.T) {
 	copies := ring(3, 3)
-	bubble.Test(t, func(t *testing.T) {
-		r := &Router{peers: new(rpc.Client)}
-		r.moments = newMoments(func(shard uint32) []string { return copies[shard] }, func(addr string) (map[uint32]multiraft.Known, error) {
-			k := multiraft.Known{Self: placement.ReplicaID(addr[len(addr)-1]), Voters: 3, Index: 1000, Applied: 1000}
-			return map[uint32]multiraft.Known{0: k, 1: k, 2: k}, nil
-		})
-		for shard, order := range r.readQuorum(t.Context(), firstShards(3)).orderFor(t.Context(), loyalRound) {
-			if order[0] != copies[shard][0] {
-				t.Errorf("shard %d, which %s leads, is asked in the order %v", shard, copies[shard][0], order)
+	for _, dead := range append([]string{"none"}, copies[0]...) {
+		bubble.Test(t, func(t *testing.T) {
+			r := &Router{peers: new(rpc.Client)}
+			r.moments = newMoments(func(shard uint32) []string { return copies[shard] }, func(addr string) (map[uint32]multiraft.Known, error) {
+				if addr == dead {
+					return nil, errors.New("refused")
+				}
+				k := multiraft.Known{Self: placement.ReplicaID(addr[len(addr)-1]), Voters: 3, Index: 1000, Applied: 1000}
+				return map[uint32]multiraft.Known{0: k, 1: k, 2: k}, nil
+			})
+			for shard, order := range r.readQuorum(t.Context(), firstShards(3)).orderFor(t.Context(), loyalRound) {
+				want := copies[shard][0]
+				if want == dead {
+					want = copies[shard][1]
+				}
+				if order[0] != want {
+					t.Errorf("with %s dead, shard %d of %v is asked in the order %v", dead, shard, copies[shard], order)
+				}
 			}
-		}
-	})
+		})
+	}
 }
 
 func TestATicketStepsAsideOnlyIfOtherRoomsAreSlow(t *testing.T) {
