@@ -236,3 +236,43 @@ func TestSendersGoFirstInAnOverloadButDoNotTakeItAll(t *testing.T) {
 		})
 	}
 }
+
+// A storm takes a tenth of what a keynote's shard needs, for half a minute. That makes a few seconds of backlog, which no client should be refused for.
+func TestNewerReportsDoNotPassThoseThatAreHeldBack(t *testing.T) {
+	const clientsInAll, seconds = 2000, 30
+	// patience is the least for which a listener lets reports be held back.
+	const patience = 9
+	wide := ingesttest.Reports("a", 0, 1)
+	wide[0].Received = slices.Repeat(wide[0].Received, 100)
+	row := toRun(wide)
+	bubble.Test(t, func(t *testing.T) {
+		var shard leader
+		defer time.Sleep(time.Minute) // for the leader's sleeps
+		b := ingest.New(&shard, ingest.Options{})
+		defer b.Close()
+		streams, heldSince, longest := make([]*ingest.Stream, clientsInAll), make([]int, clientsInAll), 0
+		for i := range streams {
+			// Half are in the keynote, and the others in rooms of five.
+			streams[i], _ = b.Open(command.Address{Lane: uint64(i % 2 * (1 + i/10)), Slot: uint32(i)}, func() {})
+		}
+		shard.perSecond.Store(1 << 30)
+		for second := range seconds {
+			if second == 3 { // the layouts have been sent
+				shard.perSecond.Store(int64(clientsInAll * len(row.Rows) * 9 / 10))
+			}
+			for i, s := range streams {
+				if !s.Progress().HeldBack {
+					heldSince[i] = second
+				}
+				longest = max(longest, second-heldSince[i])
+				if taken, _ := s.AddOrHold(time.Now(), row); !taken {
+					t.Fatalf("in second %d client %d is refused", second, i)
+				}
+				time.Sleep(time.Second / clientsInAll)
+			}
+		}
+		if longest == 0 || longest >= patience {
+			t.Errorf("reports were held back for up to %d s, want some and under %d", longest, patience)
+		}
+	})
+}

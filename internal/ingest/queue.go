@@ -83,9 +83,7 @@ func (q *queue) admit(now time.Time, s *Stream, size int) error {
 	case s.heldBack != nil: // nothing may pass it
 		return q.errFull
 	}
-	laneHeld, capacity := int(q.laneHeld[s.at.Lane%laneBuckets]), q.capacity()
-	// The bound in time is soft: a batch that is larger than it must still get its chance.
-	late := laneHeld+min(size, capacity/8) > capacity-q.held-q.turns.promised
+	late, capacity := q.exceedsShare(s, size), q.capacity()
 	if s.turn != nil && now.Before(s.turn.until) {
 		q.turns.use(s, size)
 		late = q.held > 2*capacity
@@ -98,6 +96,13 @@ func (q *queue) admit(now time.Time, s *Stream, size int) error {
 		return q.errFull
 	}
 	return nil
+}
+
+// exceedsShare reports whether so many more bytes would give the stream's lane more than is saved in time.
+// That bound is soft: a batch that is larger than it must still get its chance.
+func (q *queue) exceedsShare(s *Stream, size int) bool {
+	capacity := q.capacity()
+	return int(q.laneHeld[s.at.Lane%laneBuckets])+min(size, capacity/8) > capacity-q.held-q.turns.promised
 }
 
 // hasMemory is the bound that holds for a stream's turn too.
