@@ -15,7 +15,7 @@ const (
 	renumberedFrom = 1<<50 + 1
 )
 
-// spurns reports whether trouble in a second is not worth its memory. It runs under mu.
+// spurns reports whether trouble in a second is not worth its memory.
 func (b *Book) spurns(second int64) bool {
 	if len(b.troubles) < manyTroubles {
 		return false
@@ -33,6 +33,8 @@ func (b *Book) Renumber() {
 		return
 	}
 	b.serial = renumberedFrom
+	b.troublesMu.Lock()
+	defer b.troublesMu.Unlock()
 	for _, t := range b.troubles {
 		t.Signs.Broad = signsNumbered(b.serial).Broad + ReportsIn(t.Signs.Broad)
 	}

@@ -37,8 +37,8 @@ func (b *Book) ErasedLane(lane uint64, span clock.Span) {
 
 // Reopen has a slice judged again, whatever its signs say.
 func (b *Book) Reopen(key TroubleKey) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
+	b.troublesMu.Lock()
+	defer b.troublesMu.Unlock()
 	// As broad harm it has no weight, and so waits for the slices that show trouble.
 	b.trouble(key).Signs.Add(0, true, true)
 }
@@ -46,7 +46,6 @@ func (b *Book) Reopen(key TroubleKey) {
 // ReportsIn returns how many reports a trouble's count stands for.
 func ReportsIn(count int) int { return int(int64(count) & (1<<countBits - 1)) }
 
-// newSigns runs under mu.
 func (b *Book) newSigns() incident.Signs {
 	b.serial++
 	return signsNumbered(b.serial)
