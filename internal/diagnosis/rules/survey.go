@@ -133,6 +133,11 @@ func manyHereHadBouts(f *facts) bool {
 	}
 	// The room's other relays show how much trouble its people have anyway.
 	usual := stat.Percent(elsewhere.hit, elsewhere.hit+elsewhere.spared)
+	// That can be a fifth of them in a long episode. Where another fault hit most of the room, it shows nothing.
+	usualIsSure := witnesses >= steadyWitnesses && elsewhere.hit+elsewhere.spared >= episode.Several*witnesses && usual < inTurnPercent
+	if usualIsSure && !here.atLeast(usual+privatePercent/2) {
+		return false
+	}
 	return here.atLeast(2*privatePercent) || elsewhere.any() && here.atLeast(max(privatePercent, episode.Several*usual))
 }
 

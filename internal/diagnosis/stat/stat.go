@@ -11,6 +11,9 @@ func Median(values []int64) int64 {
 	if len(values) == 0 {
 		return 0
 	}
+	if len(values) == 9 {
+		return medianOfNine((*[9]int64)(values))
+	}
 	const few = 16
 	if len(values) > few {
 		return slices.Sorted(slices.Values(values))[len(values)/2]
@@ -25,6 +28,15 @@ func Median(values []int64) int64 {
 	}
 	return sorted[len(values)/2]
 }
+
+// medianOfNine is for a full baseline. Of three sorted rows, it is among the greatest low, the middle middle and the least high.
+func medianOfNine(v *[9]int64) int64 {
+	low := max(min(v[0], v[1], v[2]), min(v[3], v[4], v[5]), min(v[6], v[7], v[8]))
+	high := min(max(v[0], v[1], v[2]), max(v[3], v[4], v[5]), max(v[6], v[7], v[8]))
+	return middle(low, middle(middle(v[0], v[1], v[2]), middle(v[3], v[4], v[5]), middle(v[6], v[7], v[8])), high)
+}
+
+func middle(a, b, c int64) int64 { return max(min(a, b), min(max(a, b), c)) }
 
 func Percent[T int | int64](part, whole T) T { return part * 100 / max(1, whole) }
 
