@@ -51,3 +51,7 @@ The others are the known case of a viewer's own downlink beside a relay's fault.
 ## Do spread seals and cheaper totals bring the p99 down?
 
 Both show only beside 1.5 million reports a second. The seed and the machines are the same.
+
+## Do two machines carry it?
+
+With no fault nothing is refused any more. The same run now has callers that hedge, and one server's power is cut for good at 110 s, before the host's faults.
