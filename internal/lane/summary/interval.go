@@ -46,8 +46,11 @@ func (s *Interval) Span() clock.Span { return clock.Span{From: s.From, To: s.to(
 // ReadBy reports whether the interval may be read by a question that reads the given report ends.
 // Joined intervals always may: a question keeps Reach and Blur clear of the limits of what it reads.
 func (s *Interval) ReadBy(ends clock.Span) bool {
-	return s.Traits&Alone == 0 || ends.Contains(s.to()-int64(s.endsBefore))
+	return s.Traits&Alone == 0 || ends.Contains(s.End())
 }
+
+// End is when the report ended that an interval came from, if that is Alone.
+func (s *Interval) End() int64 { return s.to() - int64(s.endsBefore) }
 
 // Intervals is a list that is either being built, or was decoded into buckets.
 type Intervals struct {

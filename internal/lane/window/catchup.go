@@ -87,7 +87,7 @@ func (x *raster) catchUp(r *roster.Roster, h *holdings, until int64) readiness {
 	const mostAlone, mostVacated = 1 << 17, 1 << 15
 	// A row that is told again leaves its seats empty.
 	outgrown := x.sheet.vacated > mostVacated
-	if outgrown || len(x.alone) > mostAlone || len(x.relays.list()) > 2*mostRelays {
+	if outgrown || len(x.alone.all) > mostAlone || len(x.relays.list()) > 2*mostRelays {
 		return spent
 	}
 	if !h.whole && !slices.Equal(x.stored, h.stored) {
@@ -251,7 +251,7 @@ func (x *raster) settle(h *holdings, end int) readiness {
 		x.kept.noteEdit(&x.table, slot, x.unsettled[slot], ticksFrom[0])
 		x.clear(slot)
 	}
-	x.addSessions(slots, func(i int) uint32 { return slots[i] }, all, x.noteAlone)
+	x.addSessions(slots, func(i int) uint32 { return slots[i] }, all, x.alone.note)
 	x.unsettled = map[uint32]int{} // going through a cleared map costs as much as when it was fullest
 	return ready
 }

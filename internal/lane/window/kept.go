@@ -65,7 +65,10 @@ type keptCount struct {
 	// witnesses is the first mostKeptWitnesses, if listed is set. It is shared with answers, and so is never changed.
 	witnesses []verdict.Witness
 	listed    bool
-	bytes     int
+	// recounts is by slot, and has the latest of each row that has not been edited since.
+	recounts map[uint32]*recount
+	// keyBytes is its key's, and bytes all that it has been charged.
+	keyBytes, bytes int
 }
 
 // expect is told how many edits are about to go to each log. One that could not hold them is given up, and costs nothing.
@@ -114,25 +117,31 @@ func (ks *keptCounts) countFor(j *judge, t *table, r *roster.Roster) *keptCount 
 	key := string(j.appendKey(make([]byte, 0, 256)))
 	k, found := ks.byKey.Get(key)
 	if !found {
-		k = new(keptCount)
+		k = &keptCount{keyBytes: len(key)}
 		ks.byKey.Add(key, k)
 	}
 	if !found || !ks.mend(k, j, t, r) {
 		j.draft.reset()
 		j.countAll(t, r.Hashes(), &j.draft)
 		k.partial = j.draft.trimmed()
-		k.counted, k.listed = len(k.entries), false
+		k.counted, k.listed, k.recounts = len(k.entries), false, nil
 	}
-	const witnessesBytes = 40 * mostKeptWitnesses
-	bytes := len(key) + k.partial.bytes() + witnessesBytes
-	k.mended, k.bytes, ks.bytes = ks.edits, bytes, ks.bytes+bytes-k.bytes
+	k.mended = ks.edits
 	for i := 0; i*logTicks < t.ticksBefore(j.Ruler.Span.To); i++ {
 		ks.logs[i].wantedFrom = ks.edits + 1
 	}
+	ks.charge(k)
+	return k
+}
+
+// charge notes the memory of the count that was used last, and drops others to make room.
+func (ks *keptCounts) charge(k *keptCount) {
+	const witnessesBytes, recountBytes = 40 * mostKeptWitnesses, 160
+	bytes := k.keyBytes + k.partial.bytes() + witnessesBytes + recountBytes*len(k.recounts)
+	k.bytes, ks.bytes = bytes, ks.bytes+bytes-k.bytes
 	for ks.bytes > ks.limit && ks.byKey.Len() > 1 {
 		ks.byKey.RemoveOldest()
 	}
-	return k
 }
 
 // mend brings a count up to date, unless that cannot be done or does not pay.
@@ -146,6 +155,7 @@ func (ks *keptCounts) mend(k *keptCount, j *judge, t *table, r *roster.Roster) (
 	var casts []cast
 	for len(edits) > 0 {
 		e := edits[0]
+		delete(k.recounts, e.slot)
 		now := t.read(e.slot, j.ticksOn(t), &j.story)
 		j.judge(now, first, &is)
 		casts = append(casts[:0], j.casts...)
@@ -204,7 +214,7 @@ func (k *keptCount) wouldList(session string) bool {
 	return len(k.witnesses) < mostKeptWitnesses || session <= k.witnesses[mostKeptWitnesses-1].Session
 }
 
-// listWitnesses takes the statuses of the sessions that are special to the probe.
+// listWitnesses takes the statuses of the sessions that are other witnesses to the probe than to the count, or none.
 func (k *keptCount) listWitnesses(a *asking, special map[uint32]status) {
 	limit := a.answer.Limit
 	if limit == 0 {
@@ -214,10 +224,8 @@ func (k *keptCount) listWitnesses(a *asking, special map[uint32]status) {
 		k.witnesses, k.listed = firstWitnesses(a.roster, mostKeptWitnesses, "", k.witnessed), true
 	}
 	serves := limit <= mostKeptWitnesses
-	for slot, is := range special {
-		if differs := max(is, leftOut) != max(k.witnessed(slot), leftOut); differs && k.wouldList(a.roster.ID(slot)) {
-			serves = false
-		}
+	for slot := range special {
+		serves = serves && !k.wouldList(a.roster.ID(slot))
 	}
 	if serves {
 		before := sort.Search(min(limit, len(k.witnesses)), func(i int) bool { return a.bar != "" && k.witnesses[i].Session > a.bar })

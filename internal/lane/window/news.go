@@ -76,6 +76,8 @@ func (n *news) readAll(set, list int) {
 		for i := range some {
 			switch one := &some[i]; {
 			case int(one.Slot) >= len(x.rows):
+			case one.Traits&summary.Alone != 0 || x.alone.rows.has(one.Slot):
+				n.add(set, list, one, x.ticksOf(one)) // it may add to the session as it is cut
 			case list == runs:
 				n.add(set, list, one, x.missingOfRun(s, one))
 			default:
@@ -88,13 +90,10 @@ func (n *news) readAll(set, list int) {
 // add takes an interval that may change its row on some ticks.
 func (n *news) add(set, list int, one *summary.Interval, ticks pageTicks) {
 	row := one.Slot
-	if int(row) >= len(n.raster.rows) {
+	if int(row) >= len(n.raster.rows) || ticks.empty() {
 		return
 	}
-	n.raster.noteAlone(one) // also if the row has it by another, of which a later column may know nothing
-	if ticks.empty() {
-		return
-	}
+	n.raster.alone.note(one)
 	if n.changing[row].empty() {
 		n.rows = append(n.rows, row)
 	}

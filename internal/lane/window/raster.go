@@ -20,9 +20,7 @@ type raster struct {
 	// stored has the serials of the Sealed sets that the rows have, and open the other sets.
 	stored []uint64
 	open   []source
-	// alone lists the intervals that stand alone, without their ids. The rows have them, though a probe may not read them all.
-	alone   []summary.Interval
-	isAlone map[summary.Interval]struct{}
+	alone  aloneList
 	// unsettled has, by slot, the tick from which a row is wrong until it is told again from all the sets.
 	unsettled map[uint32]int
 	kept      keptCounts
@@ -32,7 +30,7 @@ type raster struct {
 // The raster is of no use until fill has been called, which reads nothing that the lane may change.
 func newRaster(p page, apart senderSet, relays *relayNames, r *roster.Roster, h *holdings, keptBytes int) (x *raster, fill func()) {
 	x = &raster{apart: apart, stored: h.stored, kept: keptCounts{limit: keptBytes}}
-	x.isAlone, x.unsettled = map[summary.Interval]struct{}{}, map[uint32]int{}
+	x.alone.known, x.unsettled = map[summary.Interval]struct{}{}, map[uint32]int{}
 	x.reset(newLegend(relays), p)
 	sets, fits := x.mapAll(h.all())
 	if !fits {
@@ -45,20 +43,7 @@ func newRaster(p page, apart senderSet, relays *relayNames, r *roster.Roster, h 
 	for i := range sets {
 		sets[i].set = sets[i].set.Excerpt(p.covers)
 	}
-	return x, func() { x.addAll(sets, x.noteAlone, new(trackLimit)) }
-}
-
-// noteAlone wants every interval.
-func (x *raster) noteAlone(one *summary.Interval) (wanted bool) {
-	if one.Traits&summary.Alone == 0 {
-		return true
-	}
-	bare := *one
-	bare.ID, bare.Traits = 0, summary.Alone
-	if _, known := x.isAlone[bare]; !known {
-		x.alone, x.isAlone[bare] = append(x.alone, bare), struct{}{}
-	}
-	return true
+	return x, func() { x.addAll(sets, x.alone.note, new(trackLimit)) }
 }
 
 // mapAll gives some sets new mappings, unless they name too much.
@@ -104,18 +89,6 @@ func (x *raster) ask(a *asking, h *holdings) (state readiness, apart senderSet) 
 			return spent, 0
 		}
 	}
-	untold := untoldSessions{slots: x.unreadAlone(p)}
-	if len(untold.slots) > 0 {
-		if !h.whole {
-			return needsSets, 0
-		}
-		telling := setsTelling(h.all(), p.reads(), p.Ruler.Span)
-		sets := slices.DeleteFunc(slices.Clone(all), func(s mapped) bool { return !slices.Contains(telling, s.set) })
-		untold.table = tableFor(p, x.legend, len(untold.slots))
-		defer untold.release()
-		untold.seatless = true
-		untold.addSessions(untold.slots, func(i int) uint32 { return uint32(i) }, sets, readBy(p.reads()))
-	}
 	j := newJudge(p, x.legend)
 	defer j.release()
 	lacksColumns := false
@@ -137,52 +110,47 @@ func (x *raster) ask(a *asking, h *holdings) (state readiness, apart senderSet) 
 		}
 		x.addColumns(j, all)
 	}
-	x.answer(a, j, untold)
-	return ready, 0
-}
-
-// untoldSessions is the sessions whose rows are not what a probe must read of them. Its table has that, in the order of the slots.
-type untoldSessions struct {
-	slots []uint32
-	*table
-}
-
-// unreadAlone returns, in order, the slots whose rows have an interval on a probe's ruler that it must not read.
-func (x *raster) unreadAlone(p *Probe) (slots []uint32) {
-	for i, reads := 0, p.reads(); i < len(x.alone); i++ {
-		if one := &x.alone[i]; !one.ReadBy(reads) && one.Span().Overlaps(p.Ruler.Span) {
-			slots = append(slots, one.Slot)
-		}
-	}
-	slices.Sort(slots)
-	return slices.Compact(slots)
+	return x.answer(a, j, all), 0
 }
 
 // answer takes two steps. It counts every row in a way that does not depend on who asks, or finds that count among those
 // that it keeps. Then it counts out the few sessions that are special to this probe, and counts them in again as they are to it.
-func (x *raster) answer(a *asking, j *judge, untold untoldSessions) {
-	r := a.roster
+// The sets are nil unless the holdings are whole.
+func (x *raster) answer(a *asking, j *judge, sets []mapped) readiness {
+	r, cuts := a.roster, x.alone.cutsFor(a.probe)
 	all, own := x.kept.countFor(j, &x.table, r), a.probe.ownSessions(r)
-	if len(own.slots)+len(untold.slots) == 0 {
+	if len(own.slots)+len(cuts) == 0 {
 		j.answer(a.answer, r, all.partial)
 		all.listWitnesses(a, nil)
-		return
+		return ready
 	}
-	special := slices.Concat(own.slots, untold.slots)
-	slices.Sort(special)
-	amended, statuses := all.amendment(), map[uint32]status{}
-	for _, slot := range slices.Compact(special) {
-		var found fared
-		j.judgeRow(&x.table, slot, &found)
-		amended.add(j, &found, slot, r.Hash(slot), -1)
-		if row, is := slices.BinarySearch(untold.slots, slot); is {
-			j.judgeRow(untold.table, uint32(row), &found)
+	if slots := all.uncounted(cuts); len(slots) > 0 {
+		if sets == nil {
+			return needsSets
 		}
-		statuses[slot] = own.count(amended, j, &found, slot, r.Hash(slot))
+		x.recount(all, j, slots, cuts, sets)
+		x.kept.charge(all)
+	}
+	amended, statuses := all.amendment(), map[uint32]status{}
+	amend := func(slot uint32, was, is *outcome) {
+		amended.add(j, j.recall(was), slot, r.Hash(slot), -1)
+		if found := own.count(amended, j, j.recall(is), slot, r.Hash(slot)); max(found, leftOut) != max(was.status, leftOut) {
+			statuses[slot] = found
+		}
+	}
+	for _, c := range cuts {
+		amend(c.slot, &all.recounts[c.slot].was, &all.recounts[c.slot].is)
+	}
+	for _, slot := range own.slots {
+		if _, isCut := findCut(cuts, slot); !isCut {
+			o := j.outcomeOf(&x.table, slot)
+			amend(slot, &o, &o)
+		}
 	}
 	j.answer(a.answer, r, all.partial, amended)
 	own.addTo(a.answer, x.legend)
 	all.listWitnesses(a, statuses)
+	return ready
 }
 
 // mayBeOn returns at least the slots of those who were on a moment's relay.
@@ -203,7 +171,7 @@ func (x *raster) mayBeOn(m *Moment) (slots []uint32) {
 
 func (x *raster) bytes() int {
 	const fixed, alone, unsettled, shape = 1024, 64, 32, 8
-	n := fixed + x.legend.bytes() + x.table.bytes() + x.kept.allBytes() + unsettled*len(x.unsettled) + alone*cap(x.alone)
+	n := fixed + x.legend.bytes() + x.table.bytes() + x.kept.allBytes() + unsettled*len(x.unsettled) + alone*cap(x.alone.all)
 	for _, known := range x.open {
 		n += shape * (cap(known.views) + cap(known.tracks))
 	}
