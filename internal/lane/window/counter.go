@@ -57,10 +57,9 @@ func (j *judge) countAll(t *table, hashes [][2]uint64, sum *partial) {
 	for _, row := range c.alone {
 		c.countAlone(row, hashes[row])
 	}
-	for relay := range relays {
+	for relay, ticks := 0, min(c.length+1, rulerTicks); relay < relays; relay++ {
 		if c.changes[relay] != (Histogram{}) {
-			sum.addEdgesOn(uint32(relay), &c.changes[relay])
-			c.changes[relay] = Histogram{}
+			sum.takeEdges(uint32(relay), c.changes[relay][:ticks])
 		}
 	}
 	// After a panic the memory may not be as the next count expects it, so this is not deferred.

@@ -67,13 +67,16 @@ func addWitness(sum *verdict.WitnessSum, hash [2]uint64, affected bool, n int32)
 	sum[1] += one[1] * uint64(n)
 }
 
-func (p *partial) addEdgesOn(relay uint32, changes *Histogram) {
-	p.changes.add(changes)
-	for tick, n := range changes {
-		if n != 0 {
-			p.edges = append(p.edges, edge{relay*rulerTicks + uint32(tick), n})
-		}
+// takeEdges adds a relay's changes, and leaves them zero. It has no branch on them, as about half are.
+func (p *partial) takeEdges(relay uint32, changes []int32) {
+	n := len(p.edges)
+	edges := slices.Grow(p.edges, len(changes))[:n+len(changes)]
+	for tick, sessions := range changes {
+		p.changes[tick%rulerTicks] += sessions
+		edges[n], changes[tick] = edge{relay*rulerTicks + uint32(tick), sessions}, 0
+		n += int(bit(sessions != 0))
 	}
+	p.edges = edges[:n]
 }
 
 func (p *partial) setStatus(slot uint32, s status) {
