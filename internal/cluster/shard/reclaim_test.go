@@ -354,6 +354,7 @@ func mendedAnHourLater(t *testing.T, keepsHome bool, anew ...string) (recorded s
 	if keepsHome {
 		entries = len(home.log)
 	}
+	r.runTo(r.now + 2000) // so the host has joined before the guest's lane begins, whenever he is registered again
 	token := r.seat(guest)
 	r.rollBack(home, entries, nil)
 	home.NextEntry(uint64(entries+1), uint64(r.now/1000-time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC).Unix()))

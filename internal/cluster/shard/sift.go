@@ -170,15 +170,16 @@ func (s *Shard) siftEarlierRoom(home *held, began int64) error {
 		return err
 	}
 	s.changeWithoutUse(home)
-	_, sessions := sessionsBy(home, began)
-	home.mu.Unlock()
 	// The erasure's own time is lost. The earliest that it can have had makes none of the later room's sessions void.
 	c := &command.Erase{Lane: home.head.Name, Sifts: true}
-	for _, session := range sessions {
-		if registeredBefore := session.Since < began; registeredBefore {
-			c.Repeats = max(c.Repeats, session.Since)
+	slots, sessions := sessionsBy(home, began)
+	for i, slot := range slots {
+		// An early joined_at shows nothing, as the later room's own sessions keep theirs when they are registered again.
+		if home.lane.Registered(slot) < began {
+			c.Repeats = max(c.Repeats, sessions[i].Since)
 		}
 	}
+	home.mu.Unlock()
 	if c.Repeats == 0 {
 		return nil
 	}
