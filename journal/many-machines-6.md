@@ -48,10 +48,32 @@ One machine of the load lost up to 40% of its time to its host, but the load's t
 Three of the wrong answers named the host's relay for a flap of 2.5 s. The host's reports were in only as far as the flap's middle, before RTCP had told of any loss, and were taken to clear the uplink.
 The others are the known case of a viewer's own downlink beside a relay's fault.
 
-## Do spread seals and cheaper totals bring the p99 down?
+## Do spread seals and cheaper totals bring the p99 down, and do two machines carry it?
 
-Both show only beside 1.5 million reports a second. The seed and the machines are the same.
+Both changes show only beside 1.5 million reports a second. The seed and the machines are the same. If nothing is refused, one more run has callers that hedge, and one server's power is cut for good at 120 s, just before the host's faults.
 
-## Do two machines carry it?
+### Next to nothing is refused, and the p99 is still too long
 
-With no fault nothing is refused any more. The same run now has callers that hedge, and one server's power is cut for good at 110 s, before the host's faults.
+The builds also had the first changes to rasters, probes and applying, so these runs say nothing of any one change. The work on speed had been watching this seed on 60,000. Neither run compared digests.
+
+| | `39010ebd` | `fbc7f656`, with the power cut |
+| --- | --- | --- |
+| right at once | 99.77% | 99.82% |
+| wrong, provisional | 0 | 1, the known case |
+| calls refused | 0 of 28,602 | 1 of 27,643 |
+| times that reports were refused in the storm, and outside it | 0 and 0 | 0 and 58 |
+| a typical first answer | 25 ms | 43 ms |
+| first answers' p99 in each 10 s, up to 120 s | 53 to 522 ms | 47 to 483 ms |
+| the same from then on | 122 to 836 ms | 195 to 1,778 ms |
+| the nodes' cores while the host flaps | 10.5 of 15 | 9.0 of 10 |
+
+The hosts were quieter than for the first runs. Applying took a fifth less, of which the code explains about 5 points, so some 15% of every gain in CPU here is the machines'.
+
+With no fault, the slow tickets were on one node. It ran the monitor's cases, whose juries took about 1.1 cores from the host's first fault to the end, and so it used 4.3 of its 5 cores while the others used 3.1.
+Of the five lists of goroutines that had twelve or more questions queued, four were that node's. Tickets in words were 30% of all, and 58% of the slowest 1%.
+
+A first try of the first run was lost, as I gave its start time too late for the nodes to come up.
+
+## Does the release's code hold on a new seed, and do its finals equal `diagnose`?
+
+The runs above had one seed, which the work had been watching, and compared no digests. The cluster is of the same kind, on other machines. Release 5.0.0 plays a new seed first, and then the new code does, with the check of digests. A last run cuts a machine's power.

@@ -1,6 +1,6 @@
 # Where the time goes in the main job
 
-The first table is from before the work on the storm. [The later ones](#after-the-work-on-probes-polls-and-the-budget) follow it.
+The first table is from before the work on the storm. [The later ones](#after-the-work-on-probes-polls-and-the-budget) follow it, and [the newest](#the-harder-storm-among-15-million) is of the job at full size.
 
 The job is [the real storm](real-storm.md): 4 minutes on a room of 60,000, with 6,000 tickets in its busiest minute. It ran at `235a021c` on an otherwise idle virtual machine with 32 cores of an AMD EPYC.
 
