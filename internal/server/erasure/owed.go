@@ -19,8 +19,8 @@ import (
 type Owed struct {
 	// Erasures are in the order of their numbers. Those from before release 4.0.0 have none, and come last.
 	Erasures []Erasure
-	// UndoneBefore is set for a backup from before release 4.0.0. An erasure before that time may have been undone by an
-	// earlier restore, after which that cluster served, and so may have taken a later meeting into the erased room.
+	// UndoneBefore is when the backup was taken. An earlier erasure that it lacks was undone, by a false vouch or by a restore
+	// before release 4.0.0. That cluster then served, and so may have taken a later meeting into the erased room.
 	UndoneBefore int64
 	// Nodes are the last members of the last cluster to have served. The backup may name earlier ones, or none.
 	Nodes []string `cbor:",omitempty"`
@@ -84,9 +84,7 @@ func ReadLogs(logs []string, from *backup.Manifest) (*Owed, error) {
 	slices.SortStableFunc(numbered, func(a, b audit.Entry) int { return cmp.Compare(a.Erasure, b.Erasure) })
 	owed.Erasures = distinct(slices.Concat(numbered, unnumberedSince(since, requests)))
 	abridge(owed.Erasures, owedBytes)
-	if old {
-		owed.UndoneBefore = from.Taken.UnixMilli()
-	}
+	owed.UndoneBefore = from.Taken.UnixMilli()
 	return owed, nil
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/cluster/shard/eraser"
 	"example.com/freezeframe/internal/cluster/shard/tombstone"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lane/scan"
@@ -130,6 +131,26 @@ func TestAMeetingThatAFalseVouchRevivedGoesThoughALaterOneHasJoinedIt(t *testing
 			if lines := must(c.export("7731")); len(lines) != 1 || !strings.Contains(lines[0], next.Name) {
 				t.Fatalf("the room has %s", lines)
 			}
+		}
+	})
+}
+
+// The backup is taken before the absent node returns, and has its lost erasure listed again.
+func TestARestoreKeepsTheLaterMeetingOfARoomThatAFalseVouchHadRevived(t *testing.T) {
+	withEachLayout(t, func(t *testing.T, c *cluster) {
+		anna, next := annaIn("a"), report.Session{ID: "next", Participant: "u-next", Name: "Grace Next"}
+		c.send("7731", firstToJoin, anna)
+		at := time.Now().UnixMilli() + 1
+		next.JoinedAt = at + 1
+		c.eventually("the later meeting is due", func() bool { return time.Now().UnixMilli() > next.JoinedAt })
+		c.send("7731", next)
+		backupPath := c.backupFile()
+		met := []command.ErasedSession{tombstone.Describe("7731", &firstToJoin, at), tombstone.Describe("7731", &anna, at)}
+		lost := command.ListedErasure{At: at, Room: eraser.HashOf("7731").String(), Sessions: met}
+		must(c.nodes[0].Router.Erasures.ListErasures(c.ctx, &command.ListErasures{Erasures: []command.ListedErasure{lost}}))
+		c.eraseAndLog("another", "") // which is logged after it
+		if lines := must(c.restored(backupPath, node.Config{}).export("7731")); len(lines) != 1 || !strings.Contains(lines[0], next.Name) {
+			t.Errorf("the restored room has %s", lines)
 		}
 	})
 }
