@@ -37,7 +37,7 @@ type Era struct {
 	Number uint64 `cbor:",omitempty"`
 	// LostFrom is the log time after which entries may have been lost.
 	LostFrom int64 `cbor:",omitempty"`
-	// LostUntil is set if the vouch came long before the shard had erasFrom. No lane that began later is lost, and no ids were skipped.
+	// LostUntil is set if the vouch came before the shard had erasFrom, so that no ids were skipped. No lane that began later is lost.
 	LostUntil int64 `cbor:",omitempty"`
 	// Reclaiming says that some other shard has yet to be asked, and Held that the shard does not serve.
 	Reclaiming, Held bool `cbor:",omitempty"`
@@ -126,10 +126,11 @@ func (s *Shard) noteFirstEra() {
 			era.LostFrom, era.RoomShards = vouched-raisedWithin, s.Settings().RoomShards
 		}
 		s.beginEra()
+		era.LostUntil = math.MaxInt64
 		if !losesAll {
 			era.LostUntil = vouched + raisedWithin
-			s.publishSettings()
 		}
+		s.publishSettings()
 	}
 	era.Number = s.logEra
 }

@@ -343,9 +343,9 @@ func TestAHomeThatWasMadeAnewWhileAShardWasUnheardTakesItsLanesBack(t *testing.T
 	}
 }
 
-// mendedAnHourLater has release 5.0.0 go on after a vouch, and give the lost home's id to another room. The room's home is kept or lost,
+// mendedAfter has release 5.0.0 go on after a vouch, and give the lost home's id to another room. The room's home is kept or lost,
 // and then gets some sessions anew. It returns the recording after the upgrade, which must have the report of a guest in a further lane.
-func mendedAnHourLater(t *testing.T, keepsHome bool, anew ...string) (recorded string) {
+func mendedAfter(t *testing.T, wait time.Duration, keepsHome bool, anew ...string) (recorded string) {
 	r := newRigAt(placement.VersionOfRelease5, 2, 1, start, 20_000, 1<<32)
 	defer r.close()
 	home, host, guest := r.shardOf("room", 0), report.Session{ID: "host", Participant: "u", JoinedAt: r.now}, report.Session{ID: "guest", Participant: "u"}
@@ -364,7 +364,7 @@ func mendedAnHourLater(t *testing.T, keepsHome bool, anew ...string) (recorded s
 		r.seat(host)
 	}
 	r.send(token, spoken(r.now-1000, 0, false, 0))
-	r.now += 3_600_000
+	r.now += wait.Milliseconds()
 	r.runTo(r.now + 1000)
 	if r.raiseTo(placement.VersionOfRelease6); home.Era().Reclaiming {
 		r.reclaim(t, home, r.shards...)
@@ -378,10 +378,12 @@ func mendedAnHourLater(t *testing.T, keepsHome bool, anew ...string) (recorded s
 
 func TestAVouchLongBeforeTheUpgradeIsMendedWithIt(t *testing.T) {
 	t.Parallel()
-	mendedAnHourLater(t, false)
-	for _, recorded := range []string{mendedAnHourLater(t, true), mendedAnHourLater(t, false, "host")} {
-		if !strings.Contains(recorded, `"host"`) {
-			t.Errorf("the host is not in the room, which has %s", recorded)
+	for _, wait := range []time.Duration{0, 9 * time.Minute, 11 * time.Minute, time.Hour} {
+		mendedAfter(t, wait, false)
+		for _, recorded := range []string{mendedAfter(t, wait, true), mendedAfter(t, wait, false, "host")} {
+			if !strings.Contains(recorded, `"host"`) {
+				t.Errorf("after %v the host is not in the room, which has %s", wait, recorded)
+			}
 		}
 	}
 }
@@ -391,7 +393,7 @@ func TestAVouchLongBeforeTheUpgradeIsMendedThoughItsRoomHasFilledAnew(t *testing
 	if knownbug.Expect(t, "the guest is not in the room") {
 		return
 	}
-	mendedAnHourLater(t, false, "host", "newcomer")
+	mendedAfter(t, time.Hour, false, "host", "newcomer")
 }
 
 // The lost entries had erased the room, and made another of its id. A newcomer joins the erased one while the later one's lane is unheard.
