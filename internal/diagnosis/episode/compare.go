@@ -46,10 +46,12 @@ func (h *Group) isAnsweredBy(earlier *Group) bool {
 	return reflect.DeepEqual(&asked, &earlier.Probe)
 }
 
-// Rivals splits the groups into those that are judged, and the rest.
+// Rivals groups the episodes, and splits the groups into those that are judged, and the rest.
 // An audience's may turn out to be no episode at all, so the viewer's own are chosen apart.
 // With worstOnly, the viewer's own are judged only if they could be the worst, or part of it.
-func Rivals(groups []*Group, span clock.Span, worstOnly bool) (heard, unheard []*Group) {
+func (q *Search) Rivals(worstOnly bool) (heard, unheard []*Group) {
+	span := q.Span
+	groups := GroupsOf(q.Episodes, span)
 	var own, audience []*Group
 	for _, g := range groups {
 		switch {
@@ -65,7 +67,7 @@ func Rivals(groups []*Group, span clock.Span, worstOnly bool) (heard, unheard []
 		}
 	}
 	// What may turn out to be a switch ranks below every sure loss, so the others are held against the costliest that cannot.
-	sure := slices.IndexFunc(own, func(g *Group) bool { return !g.Episodes[0].mayBeSwitch() })
+	sure := slices.IndexFunc(own, func(g *Group) bool { return !q.mayBeSwitch(g.Episodes[0]) })
 	for i, g := range own {
 		if !worstOnly || sure < 0 || i <= sure || g.contends(own[sure], groups, span) {
 			heard = append(heard, g)
@@ -83,10 +85,10 @@ func Foremost(groups []*Group, n int) []*Group {
 	})
 }
 
-// mayBeSwitch reports whether switching a track off, or leaving, could have left the episode's marks.
-func (s *Episode) mayBeSwitch() bool {
+// mayBeSwitch reports whether switching a track off, or leaving, could have left the episode's marks, with no report of the sender's to tell.
+func (q *Search) mayBeSwitch(s *Episode) bool {
 	speechCameBack := s.Speech && !s.Cut && s.Span.Length() >= LullMs/2
-	return !s.Lossy && !speechCameBack
+	return !s.Lossy && !speechCameBack && !q.Senders[s.From].ReportedOn(s.CoreSpan())
 }
 
 // joinsWithinMs is how far apart it can be from some other groups, and yet turn out to be one fault with them.
