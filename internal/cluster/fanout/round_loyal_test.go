@@ -27,7 +27,9 @@ func TestAHugeRoomLeavesItsUsualCopyOnlyIfThatFailsOrIsFarBehind(t *testing.T) {
 		err       error
 		// batch is how long it took over the last batch, and others how long the other nodes did.
 		batch, others time.Duration
-		kept          bool
+		// heardFor is for how long it goes on answering other calls.
+		heardFor time.Duration
+		kept     bool
 		// waits is how long two rounds in turn wait for the polls.
 		waits time.Duration
 	}{
@@ -38,6 +40,8 @@ func TestAHugeRoomLeavesItsUsualCopyOnlyIfThatFailsOrIsFarBehind(t *testing.T) {
 		"stalled":              {batch: 2 * time.Second},
 		"as overloaded as all": {batch: 2 * time.Second, others: time.Second, kept: true},
 		"dead":                 {err: errors.New("refused")},
+		"busy":                 {took: 300 * ms, heardFor: time.Second, kept: true, waits: 600 * ms},
+		"busy, and then dead":  {took: time.Minute, heardFor: 70 * ms, waits: 70*ms + hedgeAfter},
 		"paused":               {took: time.Minute, waits: hedgeAfter},
 	} {
 		bubble.Test(t, func(t *testing.T) {
@@ -58,6 +62,12 @@ func TestAHugeRoomLeavesItsUsualCopyOnlyIfThatFailsOrIsFarBehind(t *testing.T) {
 				r.health.noteBatch(addr, c.others)
 			}
 			began := time.Now()
+			go func() {
+				for time.Since(began) < c.heardFor {
+					time.Sleep(70 * ms)
+					r.health.noteHeard(usual)
+				}
+			}()
 			for range 2 {
 				if order := r.readQuorum(t.Context(), firstShards(3)).loyalOrder(t.Context()); (order[0][0] == usual) != c.kept || len(order[0]) != 3 {
 					t.Errorf("the usual copy, %s, is %s, and the order is %v", usual, name, order)
@@ -81,6 +91,10 @@ func TestAHugeRoomHedgesOnlyTheRoundsThatACopyNeedNotPrepareFor(t *testing.T) {
 		"a census":             {askRequest{Questions: []*scan.Question{census, census}}, true},
 		"a probe of the panel": {askRequest{Questions: []*scan.Question{probe}, Only: []int{0, 1}}, true},
 		"a probe of everybody": {askRequest{Questions: []*scan.Question{census, probe}}, false},
+		"a glance":             {askRequest{Questions: []*scan.Question{{Saved: []clock.Span{*minute}, Stamps: true, During: *minute}}}, true},
+		"a look for reports":   {askRequest{Questions: []*scan.Question{{People: []string{"anna"}, Hurry: true}}}, true},
+		"some peers' reports":  {askRequest{Questions: []*scan.Question{{Late: minute, Accounts: new(scan.AccountsQuestion)}}}, true},
+		"a list of everybody":  {askRequest{Questions: []*scan.Question{{Everyone: true}}}, false},
 		"a search for a name":  {askRequest{Questions: []*scan.Question{{Find: ticketparse.Mention{{Typed: "Anna"}}}}}, false},
 	} {
 		c.request.Room.Lanes = 62
@@ -140,20 +154,29 @@ func TestALightRoundGoesToTheNodesOwnCopiesUnlessTheyAreBehind(t *testing.T) {
 	})
 }
 
-func TestACrowdsProbesGoToTheLeaders(t *testing.T) {
+func TestACrowdsProbesGoToTheLeadersOrToThoseWhoWillFollowThem(t *testing.T) {
 	copies := ring(3, 3)
-	bubble.Test(t, func(t *testing.T) {
-		r := &Router{peers: new(rpc.Client)}
-		r.moments = newMoments(func(shard uint32) []string { return copies[shard] }, func(addr string) (map[uint32]multiraft.Known, error) {
-			k := multiraft.Known{Self: placement.ReplicaID(addr[len(addr)-1]), Voters: 3, Index: 1000, Applied: 1000}
-			return map[uint32]multiraft.Known{0: k, 1: k, 2: k}, nil
-		})
-		for shard, order := range r.readQuorum(t.Context(), firstShards(3)).orderFor(t.Context(), loyalRound) {
-			if order[0] != copies[shard][0] {
-				t.Errorf("shard %d, which %s leads, is asked in the order %v", shard, copies[shard][0], order)
+	for _, dead := range append([]string{"none"}, copies[0]...) {
+		bubble.Test(t, func(t *testing.T) {
+			r := &Router{peers: new(rpc.Client)}
+			r.moments = newMoments(func(shard uint32) []string { return copies[shard] }, func(addr string) (map[uint32]multiraft.Known, error) {
+				if addr == dead {
+					return nil, errors.New("refused")
+				}
+				k := multiraft.Known{Self: placement.ReplicaID(addr[len(addr)-1]), Voters: 3, Index: 1000, Applied: 1000}
+				return map[uint32]multiraft.Known{0: k, 1: k, 2: k}, nil
+			})
+			for shard, order := range r.readQuorum(t.Context(), firstShards(3)).orderFor(t.Context(), loyalRound) {
+				want := copies[shard][0]
+				if want == dead {
+					want = copies[shard][1]
+				}
+				if order[0] != want {
+					t.Errorf("with %s dead, shard %d of %v is asked in the order %v", dead, shard, copies[shard], order)
+				}
 			}
-		}
-	})
+		})
+	}
 }
 
 func TestATicketStepsAsideOnlyIfOtherRoomsAreSlow(t *testing.T) {
