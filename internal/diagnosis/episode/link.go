@@ -144,14 +144,9 @@ func (p *phases) link(a *account.Account, span clock.Span) Link {
 	case len(there) > 0 && there[0].At.End+leftAtOnceMs < span.To:
 		l.Next = there[0].Relay
 	}
-	usual := make([]int64, 0, usualReports)
-	for _, r := range p.usual {
-		if r.RTT.Known() {
-			usual = append(usual, max(1, count(r.RTT)))
-		}
-	}
 	l.CountsChecks = len(p.usual) > 0 && p.usual[0].Responses.Known()
-	l.UsualRTT = usualRTT(usual)
+	trips := tripsIn(make([]int64, 0, 4*usualReports), p.usual)
+	l.UsualRTT = usualRTT(tripsIn(trips, p.until), len(trips))
 	if l.Arrived && l.UsualRTT > 0 {
 		// The new relay may be further away, and that is no queue.
 		there := slices.DeleteFunc(slices.Clone(a.Reports), func(r account.Placed) bool { return r.Relay != l.Relay })
@@ -169,19 +164,37 @@ func (p *phases) link(a *account.Account, span clock.Span) Link {
 	return l
 }
 
-// usualRTT is the median of some round trips, which are in order. A fault that comes in bouts may have raised most of them.
-// So if they came down again at some time, it is the median of the prompt ones.
-func usualRTT(trips []int64) int64 {
-	median := stat.Median(trips)
-	if len(trips) == 0 || !raised(slices.Min(trips), median) {
+// usualRTT is the median of the first so many round trips, which are from before an episode.
+// A fault that comes in bouts may have raised most of them. So if they came down and rose again, it is the median of those in the lulls.
+func usualRTT(all []int64, before int) int64 {
+	median := stat.Median(all[:before])
+	if before == 0 || !raised(slices.Min(all), median) {
 		return median
 	}
-	waited := func(rtt int64) bool { return raised(slices.Min(trips), rtt) }
-	sinceFirstWait := slices.Clone(trips[slices.IndexFunc(trips, waited):])
-	if prompt := slices.DeleteFunc(sinceFirstWait, waited); len(prompt) > 0 {
-		return stat.Median(prompt)
+	least := slices.Min(all)
+	var lulls []int64
+	first, ended := slices.IndexFunc(all, func(rtt int64) bool { return raised(least, rtt) }), 0
+	for _, rtt := range all[first:] {
+		if raised(least, rtt) {
+			ended = len(lulls)
+		} else {
+			lulls = append(lulls, rtt)
+		}
 	}
-	return median
+	if ended == 0 {
+		return median
+	}
+	return stat.Median(lulls[:ended])
+}
+
+// tripsIn appends the round trips of some reports.
+func tripsIn(trips []int64, reports []*account.Placed) []int64 {
+	for _, r := range reports {
+		if r.RTT.Known() {
+			trips = append(trips, max(1, count(r.RTT)))
+		}
+	}
+	return trips
 }
 
 func raised(usual, rtt int64) bool { return (&Link{UsualRTT: usual, RTT: rtt}).Delayed() }

@@ -362,6 +362,8 @@ func framesOnlyHalved(f *facts) bool {
 	return stat.Percent(f.sender.FPS, f.sender.UsualFPS) > spilloverPercent
 }
 
+func senderWaited(f *facts) bool { return f.sender.Waited }
+
 func senderQueued(f *facts) bool { return f.sender.Queued() }
 
 // senderFramesCollapsed: it made far fewer frames, and does not say that its bandwidth was short.

@@ -37,6 +37,8 @@ var uplinkSuspect = suspect{part: sendersUplink, cleared: allOf(otherRoomsSuffer
 		anyOf(not(outage), viewerLostPacketsFirst, someSpeechCame), anyOf(everybodyHit, nobodyGotItWhole), not(sendersRelayTroubled))},
 	{"sender-strained", ruleSenderTroubled, localRelay | downlink, seen(alone, not(viewersOwnWayFailed), senderHadTrouble,
 		anyOf(nobodyGotItWhole, fewGotItWhole), anyOf(blamesDownlink, restsOnSendersAccount))},
+	// A brief cap may lose too few packets to count, and a relay that loses one stream delays no check.
+	{"sender-waited", ruleSenderTroubled, localRelay, seen(restsOnSendersCount, senderWaited, alone, not(outage))},
 	{"sender-lost-the-picture-too", ruleSenderTroubled, downlink, seen(bothEndsLostOnlyPicture)},
 	{"sender-capped", ruleSenderTroubled, localRelay, seen(anyOf(allOf(capShows, senderLostPackets), allOf(senderQueuedAlone, senderBackedOff),
 		allOf(senderLostHeavily, anyOf(brief, senderLostNoLess))), not(everybodyHit), alone)},
