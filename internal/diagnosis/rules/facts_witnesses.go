@@ -156,7 +156,15 @@ func (f *facts) allPeers(test func(*episode.PeerLink) bool) bool {
 
 // peersNeverWentDark: the viewer got nothing at all for seconds, and the others who were hit got something in every report.
 func peersNeverWentDark(f *facts) bool {
-	return speechStopped(f) && f.ViewersAnswers().Ms >= withheldMs && f.allPeers(func(p *episode.PeerLink) bool { return p.Ms == 0 })
+	if !speechStopped(f) || f.ViewersAnswers().Ms < withheldMs {
+		return false
+	}
+	neverDark := func(p *episode.PeerLink) bool { return p.Ms == 0 }
+	// In a crowd it is worth a round if the outage borders on other trouble. The sample may then be of a lull, and have outages of its own.
+	if f.search.Crowded && (f.HiddenStart || f.HiddenEnd) {
+		return f.mostOfSample(neverDark)
+	}
+	return f.allPeers(neverDark)
 }
 
 // heardLessThanPeers: the viewer lost more than the sender did, and missed much of the speech that reached the others on their relay.
