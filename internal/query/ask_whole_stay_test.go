@@ -130,3 +130,26 @@ func TestAMailWithASlowDateGetsNoAllClear(t *testing.T) {
 		t.Errorf("a ticket from just before the minute that it names got %+v and %v", v, err)
 	}
 }
+
+// She freezes at 20:32:25, twenty minutes into her stay, and writes a quarter of a minute later.
+func TestAMailWhoseDateIsMinutesSlowGetsNoAllClear(t *testing.T) {
+	const later = 1200
+	long := talk{edit: func(who string, second int64, line *recording.Line) bool { return outage(who, second-later, line) }}
+	service := query.New(long.lasting(t, later+100), func() time.Time { return time.UnixMilli(at(2 * 3600)) })
+	for _, slow := range []int64{230, 400, 840} {
+		date := time.UnixMilli(at(later + 40 - slow)).UTC()
+		for _, arrived := range []int64{0, at(later + 45), at(3600)} {
+			const inARange = "froze between 20:14 and 20:32"
+			for _, words := range []string{"froze", "froze just now", date.Format("froze at 15:04"), inARange} {
+				mail := fmt.Sprintf("From: Anna <anna@example.com>\nDate: %s\n\nMy video in room 1 %s.", date.Format(time.RFC1123Z), words)
+				v, err := service.Ask(t.Context(), mail, "UTC", query.Options{At: arrived})
+				offered := err != nil && slices.ContainsFunc(apierr.From(err).Choices, func(c apierr.Choice) bool { return c.Episode != nil })
+				// A minute that is over five past the date is not taken for the trouble's.
+				namesTheMinute := words == inARange && slow < 300
+				if blamed := err == nil && v.Culprit == "u-Anna"; !blamed && (!offered || namesTheMinute) {
+					t.Errorf("%q, %d s slow, at %d: got %+v and %v", words, slow, arrived, v, err)
+				}
+			}
+		}
+	}
+}

@@ -24,6 +24,11 @@ type talk struct {
 
 func (k talk) rooms(t testing.TB) *offline.Rooms {
 	t.Helper()
+	return k.lasting(t, 100)
+}
+
+func (k talk) lasting(t testing.TB, seconds int64) *offline.Rooms {
+	t.Helper()
 	rooms := offline.New(offline.Options{LaneSize: 2})
 	for _, who := range []string{"Anna", "Bob", "Cleo", "Hal"} {
 		s := report.Session{ID: "s-" + who, Participant: "u-" + who, Name: who, Role: report.Viewer, JoinedAt: start}
@@ -33,7 +38,7 @@ func (k talk) rooms(t testing.TB) *offline.Rooms {
 		if err := rooms.AddSession("1", &s); err != nil {
 			t.Fatal(err)
 		}
-		for second := range int64(100) {
+		for second := range seconds {
 			line := recording.Line{Room: "1", IsReport: true, Session: s, Report: healthy(s.Role, second)}
 			if who == "Cleo" {
 				line.Report.Relay = "r2"

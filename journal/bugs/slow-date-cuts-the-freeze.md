@@ -6,8 +6,11 @@
 
 **Cause.** The cut trusted a date that the customer's own clock had given, and nothing looked at what it had cut off.
 
-**Fix.** A mail that names a minute after its own date is read to the end of that minute, or until it arrived. And before a reading that ends at the writing gets "No episode", the time that a slow clock could hide is judged too: three minutes after a mail's date, and any later minute that the text names. An episode there is asked back. Reading those minutes outright would have blamed faults that came after a rightly dated mail. No report has a say in the span.
+**Fix.** A mail that names a minute after its own date is read to the end of that minute, or until it arrived. And before a reading that ends at the writing gets "No episode", the time that a slow clock could hide is judged too: a quarter of an hour after a mail's date, and any later minute that the text names. An episode there is asked back. Reading those minutes outright would have blamed faults that came after a rightly dated mail. No report has a say in the span.
 
-**Test.** `TestAMailWithASlowDateGetsNoAllClear`.
+**Test.** `TestAMailWithASlowDateGetsNoAllClear` and `TestAMailWhoseDateIsMinutesSlowGetsNoAllClear`.
 
 **Cost.** A mail with no episode, whose span reaches its date, takes one more verdict. A ticket that `at` dates within the minute that it names is cut at `at`, as before.
+
+**The first fix fell short.** It looked three minutes past the date, and took a range for its first minute. Another independent test got all-clears from a clock that was four minutes slow.
+A clock that is over a quarter of an hour slow still can. With no bound, any later fault of a long stay would turn a final answer into a question.

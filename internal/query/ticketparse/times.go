@@ -20,6 +20,8 @@ const (
 	fastClock = 5 * minute
 	// slowClock is how long, in ms, before its arrival a mail may be dated and have been sent at once: two minutes, and its date's seconds, which are not read.
 	slowClock = 3 * minute
+	// slowestClock is how long after a mail's date an episode casts doubt on that date. A text must come to mean one thing, so there is a bound.
+	slowestClock = 15 * minute
 	// oneOccasion is the longest span, in ms, in which two times are read as one trouble.
 	oneOccasion = 15 * minute
 	// punctual is how far, in ms, from a meeting's start people join it.
@@ -150,7 +152,7 @@ func (t *Times) namedUntil(within clock.Span) int64 {
 		if o.relative || o.atJoin {
 			continue
 		}
-		o.moment = &moment{clock: o.clock, instant: o.instant, shift: o.shift, oneMinute: true}
+		o.moment = &moment{clock: o.clock, instant: o.instant, shift: o.shift + time.Duration(o.lasts)*time.Minute, oneMinute: true}
 		for _, named := range t.spansUpToWriting(&o, []clock.Span{within}, false) {
 			if named.From >= within.From {
 				until = max(until, min(named.To, within.To))
@@ -166,7 +168,7 @@ func (t *Times) ifClockSlow(span clock.Span) clock.Span {
 	if reachesWriting := span.From < end && end <= span.To; !reachesWriting {
 		return clock.Span{}
 	}
-	latest := max(min(end+slowClock, endOf(t.arrived)), t.namedUntil(clock.Span{From: end, To: span.To}))
+	latest := max(min(end+slowestClock, endOf(t.arrived)), t.namedUntil(clock.Span{From: end, To: span.To}))
 	return clock.Span{From: end, To: min(latest, t.now)}
 }
 
