@@ -104,8 +104,9 @@ type batch struct {
 // ask has a round answered together with others. It returns neither an answer nor an error if the round must go alone.
 func (b *batches) ask(ctx context.Context, r *round) (*heard, error) {
 	room := &r.request.Room
-	// Within the process a batch saves no call, and only a huge room has so many lanes that the visits count.
-	if !r.request.batchable() || !huge(room) && r.staysHere() {
+	// A keynote's census on this node's own copies has no call to share, and few lanes to visit.
+	savesNothing := r.request.kind() == lightRound && !huge(room) && r.staysHere()
+	if savesNothing || !r.request.batchable() {
 		return nil, nil
 	}
 	needs := r.needs(r.request.Shards)
