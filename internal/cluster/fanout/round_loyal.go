@@ -53,13 +53,16 @@ const (
 	// loyalRound needs what a crowd's usual copies have made and kept.
 	loyalRound
 	// lightRound is on a crowd too, but costs about the same on any copy. It goes to this node's own, so that it need not be
-	// encoded or wait for another machine. A census, a glance and a person's reports need no windows, and every copy keeps those of a scope's few lanes, and the panel's names.
+	// encoded or wait for another machine. A census and a glance need no windows, and every copy keeps those of a scope's few lanes, and the panel's names.
 	lightRound
 	roundKinds
 )
 
 func (r *askRequest) kind() roundKind {
-	needsKept := slices.ContainsFunc(r.Questions, func(q *scan.Question) bool { return !q.IsCensus() && !q.OnlyPeopleAndTotals() })
+	needsKept := slices.ContainsFunc(r.Questions, func(q *scan.Question) bool {
+		// An index of names takes little to keep up, and only a huge room's takes long to make.
+		return !q.IsCensus() && !q.OnlyPeopleAndTotals() && (huge(&r.Room) || !q.OnlyFinds())
+	})
 	switch {
 	case !loyal(&r.Room):
 		return usualRound

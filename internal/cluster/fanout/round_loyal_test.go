@@ -93,7 +93,7 @@ func TestAHugeRoomHedgesOnlyTheRoundsThatACopyNeedNotPrepareFor(t *testing.T) {
 		"a probe of everybody": {askRequest{Questions: []*scan.Question{census, probe}}, false},
 		"a glance":             {askRequest{Questions: []*scan.Question{{Saved: []clock.Span{*minute}, Stamps: true, During: *minute}}}, true},
 		"a look for reports":   {askRequest{Questions: []*scan.Question{{People: []string{"anna"}, Hurry: true}}}, true},
-		"some peers' reports":  {askRequest{Questions: []*scan.Question{{Late: minute, Accounts: new(scan.AccountsQuestion)}}}, true},
+		"some jurors' reports": {askRequest{Questions: []*scan.Question{{Late: minute, Accounts: new(scan.AccountsQuestion)}}}, false},
 		"a list of everybody":  {askRequest{Questions: []*scan.Question{{Everyone: true}}}, false},
 		"a search for a name":  {askRequest{Questions: []*scan.Question{{Find: ticketparse.Mention{{Typed: "Anna"}}}}}, false},
 	} {
@@ -101,6 +101,13 @@ func TestAHugeRoomHedgesOnlyTheRoundsThatACopyNeedNotPrepareFor(t *testing.T) {
 		if hedged := !(&round{router: new(Router), request: c.request}).spread().loyal; hedged != c.hedged {
 			t.Errorf("%s is hedged: %v", name, hedged)
 		}
+	}
+}
+
+func TestAKeynotesNamesAreSoughtOnAnyCopy(t *testing.T) {
+	search := askRequest{Room: command.Room{Lanes: 5, Panel: []int{1}}, Questions: []*scan.Question{{Find: ticketparse.Mention{{Typed: "Anna"}}}}}
+	if kind := search.kind(); kind != lightRound {
+		t.Errorf("the search is a round of kind %d", kind)
 	}
 }
 

@@ -24,13 +24,13 @@ func (q *Question) OnlyAccountsAndWindows() bool {
 	return reflect.ValueOf(&rest).Elem().IsZero()
 }
 
-// OnlyPeopleAndTotals reports whether the question asks for nothing but a few people's sessions and reports, and for how many reports there are.
+// OnlyPeopleAndTotals reports whether the question asks for nothing but a few people's sessions, and for how many reports there are.
 // No lane needs its windows or an index of names for that.
 func (q *Question) OnlyPeopleAndTotals() bool {
 	rest := *q
 	rest.People, rest.During, rest.Hurry, rest.Reported = nil, clock.Span{}, false, false
 	rest.Coverage, rest.Saved, rest.Stamps = nil, nil, false
-	return q.Windows == nil && rest.OnlyAccountsAndWindows()
+	return q.Windows == nil && q.Accounts == nil && rest.OnlyAccountsAndWindows()
 }
 
 // IsCensus reports whether the question is a first round, which finds out a judgement's status.
