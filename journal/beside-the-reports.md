@@ -3,7 +3,7 @@
 ## The problem
 
 In [the storm among 1.5 million](many-machines-6.md) the three nodes have 15 cores. This entry is about the four of them that neither apply reports nor answer a room's questions.
-The aim was a factor on each part. **Only the weighing of a control got one.** Seals cost a quarter less, and no longer come in bursts.
+The aim was a factor on each part. **Only the weighing of a control got one.** A crowded shard's seals cost 15 to 25% less and no longer come in bursts, and its nodes take 15 to 37% more memory.
 
 | cores, at `ab956fd8` | calm | while the host flaps | the limit, and how it was counted |
 | --- | --- | --- | --- |
@@ -44,7 +44,7 @@ Much of a seal goes by the session: its state, on all three copies, the compacti
 | the nodes' memory after 150 s, GB | 3.3 | 3.8 |
 | the log on disk at the end, MB | 354 | 702 |
 
-A longer default would have cost every small cluster a longer replay for nothing. So a shard with 20,000 sessions or more skips every other period, within the bounds that [skipping](tickets-at-the-peak.md) already had.
+A longer default would have cost every small cluster a longer replay for nothing. So a shard with 60,000 sessions or more skips every other period, within the bounds that [skipping](tickets-at-the-peak.md) already had.
 Odd and even shards take turns, since all would otherwise seal in the same 30 s. Only the leader decides, so no command or stored form changed.
 
 At the peak two periods are 200 MB a shard, just over the quarter of its share at which a seal falls due by size. The period's end would then bring a second seal a few seconds later, with all the state again. It now counts for nothing so soon after a seal.
@@ -66,6 +66,21 @@ A seal that is behind its schedule takes no rest. Nor does one for which an eras
 At first only the copy that a backup asked was hurried. That may be a follower, which waits for the leader's blocks, so the backup's freeze now hurries every copy.
 
 **What this gains in the tickets' tail was not measured here**, as this machine cannot show it.
+
+### Both together gained less than I expected
+
+I first called a shard crowded from 20,000 sessions. Two pairs of clusters then ran side by side, with 100,000 participants on three shards. The first pair lost a node for 10 s.
+
+| CPU-seconds of the nodes, without and with both changes | rests of 4 ms or more | rests of 50 ms or more |
+| --- | --- | --- |
+| coding rows and windows | 14.8, 14.8 | 8.7, 8.6 |
+| the cut, state, catalog and compactions | 6.3, 3.8 | 4.1, 2.3 |
+| the collector | 13.3, 11.8 | 4.7, 3.3 |
+| all that the nodes did | 195, 192 | 90, 88 |
+| the nodes' memory at the end, GiB | 2.47, 3.10 | 1.72, 2.35 |
+
+The coding gained nothing, though by itself a stretch of 60 s takes 538 ns a report, against 610. I guess that a coder which works for a fifteenth of the time starts cold after each rest. Longer rests did not confirm that.
+Two parts in a hundred of the CPU are not worth a third more memory, so the threshold is now 60,000. At the peak a shard has 125,000, its coder rests far less, and cores are what is short. That choice rests on these small runs, and not on one at the peak.
 
 ## Controls
 

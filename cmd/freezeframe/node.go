@@ -74,7 +74,7 @@ func storageFlags(c *node.Config) *pflag.FlagSet {
 	f.DurationVar(&c.Lateness, "lateness", node.DefaultLateness, "how long a session that owes reports holds its room's watermark, in a new cluster")
 	c.Retention = node.DefaultRetention
 	f.Var((*days)(&c.Retention), "retention", "how long a new cluster keeps reports, such as 36h or 30d")
-	f.DurationVar(&c.SealEvery, "seal-every", node.DefaultSealEvery, "how often reports move from memory and the log into history; half as often on a shard with 20000 sessions")
+	f.DurationVar(&c.SealEvery, "seal-every", node.DefaultSealEvery, "how often reports move from memory and the log into history; half as often on a shard with 60000 sessions")
 	f.DurationVar(&c.DeadAfter, "dead-after", node.DefaultDeadAfter, "how long a node may be silent before its copies are rebuilt elsewhere")
 	f.IntVar(&c.Shards, "shards", 0, "the number of shards to found a cluster with (default: by the number of founders)")
 	// Keeps old history once, not three times: 14 TB in place of 43 for 30 days at the peak, worked out and not measured.

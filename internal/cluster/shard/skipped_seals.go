@@ -5,8 +5,8 @@ import "time"
 const (
 	// mostSkipped is the most periods in a row that pass without a seal.
 	mostSkipped = 4
-	// From crowdedFrom sessions, a shard's seal takes most of a second. One of two periods costs a quarter less than two of one.
-	crowdedFrom = 20_000
+	// From crowdedFrom sessions, a shard's seal takes seconds. Half as many then save more CPU than their memory is worth (journal/beside-the-reports.md).
+	crowdedFrom = 60_000
 )
 
 // skipping lets periods pass without a seal while reports take little memory, and the shard is crowded, seals are slow or tickets wait.

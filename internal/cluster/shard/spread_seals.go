@@ -8,8 +8,8 @@ import "time"
 const (
 	// A seal is spread over one part in spreadShare of its stretch's length, which adds as much to the time that reports stay in memory.
 	spreadShare = 4
-	// A rest shorter than leastRest is not worth waking from. One of mostRest is soon over if the seal is then awaited.
-	leastRest, mostRest = 4 * time.Millisecond, 20 * time.Millisecond
+	// A rest costs the coder its caches, so none is shorter than leastRest. One of mostRest is soon over if the seal is then awaited.
+	leastRest, mostRest = 50 * time.Millisecond, 100 * time.Millisecond
 )
 
 // spreading is one seal's schedule. With the zero value it never rests.
