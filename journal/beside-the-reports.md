@@ -49,7 +49,7 @@ Odd and even shards take turns, since all would otherwise seal in the same 30 s.
 
 At the peak two periods are 200 MB a shard, just over the quarter of its share at which a seal falls due by size. The period's end would then bring a second seal a few seconds later, with all the state again. It now counts for nothing so soon after a seal.
 
-The price is memory and the replay. By my estimate a node at the peak holds 0.9 GB more, which the collector doubles. A restart replays twice as much, and a backup has twice as much to seal within its 30 s. None of the three was measured at the peak.
+The price is memory and the replay. By my estimate a node at the peak holds 0.9 GB more, which the collector doubles. A restart replays twice as much, and a backup has twice as much to seal within its 30 s. Neither was measured at the peak.
 
 ### And it spreads the coding
 
@@ -65,7 +65,7 @@ A node of five cores has ten threads, so the collector takes two and a half whil
 A seal that is behind its schedule takes no rest. Nor does one for which an erasure, a backup or the next cut waits, or one whose later reports have used half of the room that it leaves them.
 At first only the copy that a backup asked was hurried. That may be a follower, which waits for the leader's blocks, so the backup's freeze now hurries every copy.
 
-**What this gains in the tickets' tail was not measured here**, as this machine cannot show it.
+**What this gains by itself in the tickets' tail was not measured**, as this machine cannot show it.
 
 ### Both together gained less than I expected
 
@@ -80,7 +80,7 @@ I first called a shard crowded from 20,000 sessions. Two pairs of clusters then 
 | the nodes' memory at the end, GiB | 2.47, 3.10 | 1.72, 2.35 |
 
 The coding gained nothing, though by itself a stretch of 60 s takes 538 ns a report, against 610. I guess that a coder which works for a fifteenth of the time starts cold after each rest. Longer rests did not confirm that.
-Two parts in a hundred of the CPU are not worth a third more memory, so the threshold is now 60,000. At the peak a shard has 125,000, its coder rests far less, and cores are what is short. That choice rests on these small runs, and not on one at the peak.
+Two parts in a hundred of the CPU are not worth a third more memory, so the threshold is now 60,000. At the peak a shard has 125,000, its coder rests far less, and cores are what is short.
 
 ## Controls
 
@@ -125,8 +125,25 @@ The digests' lists of cohorts were 13% of all objects, and are now shared.
 
 That is 1 or 2%, [as it was for reports alone](tickets-at-the-peak.md). Such a build compiles every package again, the standard library included, in 280 to 390 CPU-seconds. Each kind of build in the checks would pay that, and so would a user's first. There is no `default.pgo`.
 
+## At the peak again
+
+The peak ran once more at `39010ebd`, with rests of 4 ms. That build has many other changes, and its hosts were quieter, so applying is given as a yardstick.
+
+| | `ab956fd8` | `39010ebd` |
+| --- | --- | --- |
+| the p99 in each 10 s from 10 to 60 s, ms | 200 to 651 | 53 to 96 |
+| CPU-seconds from 150 to 200 s: applying | 146 | 114 |
+| totals | 35 | 13 |
+| cohorts, and the pulse | 15, 7 | 11, 6 |
+| CPU-seconds in the first minute: applying | 161 | 129 |
+| seals and compactions | 112 | 87 |
+| the servers' memory at 110 s and at the end, GiB | 25, 37 | 28, 34 |
+
+So the totals fell by more than half beyond the yardstick, and the seals by hardly more than it did. The first minute has the first seals after the ramp, and the storm of the earlier run put seals off, so neither stretch shows their steady cost.
+
 ## What stands in the way
 
+- **The monitor's node** is about a core busier than the others from the host's first fault on, mostly for the juries on the keynote, and has most of the tickets' queues. Nothing was done about that.
 - **The coder** takes about a core at the peak, and only a format that asks fewer questions would take less.
 - **Votes in memory** are added up afresh for every gathering, at some 350 ns a page. A page that noted its last change would let a gathering skip most of the older ones, at the price of one more line of memory for each vote.
 - **Each newly accused relay** makes its owner gather two minutes of pooled totals again, as the kept pages do not have it apart.
