@@ -79,7 +79,8 @@ func (q *Search) ProbeFor(lead *Episode, episodes []*Episode) window.Probe {
 		core.To = core.From + ProbeMs
 	}
 	placed := lead.placeExactly(core, limits)
-	if q.Crowded {
+	// A witness seems hit for up to a tick longer than they were. Only an episode whose ticks are that long anyway can bear it.
+	if q.Crowded && placed.ruler.Shift >= latticeShift {
 		placed = lead.placeOnLattice(core, limits)
 	}
 	p := window.Probe{
