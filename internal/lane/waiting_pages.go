@@ -194,7 +194,7 @@ func (l *Lane) mend(w *waitingWindows, p *waitingPage) {
 		reports := p.summed[slot]
 		add := func() {
 			for i := range reports {
-				p.set.Add(slot, reports[i].At, reports[i].Layout, reports[i].Decode(&row))
+				reports[i].addTo(p.set, slot, &row)
 			}
 			w.summedReports += len(reports)
 		}

@@ -89,6 +89,8 @@ type Shape struct {
 
 // builder is what only a set that still takes reports needs.
 type builder struct {
+	// number tells the set from all others, whether or not it is kept.
+	number   uint64
 	plans    map[*report.Layout]*Plan
 	streamID map[Stream]uint32
 	relayID  map[string]uint32
@@ -142,7 +144,7 @@ type trackState struct {
 func NewSet() *Set {
 	return &Set{Counts: Counts{open: &builder{
 		plans: map[*report.Layout]*Plan{}, streamID: map[Stream]uint32{}, relayID: map[string]uint32{},
-		shapeID: map[string]uint32{}, lines: map[line]*tally{}, weight: 1,
+		shapeID: map[string]uint32{}, lines: map[line]*tally{}, weight: 1, number: serials.Add(1),
 	}}}
 }
 

@@ -2,6 +2,7 @@ package summary
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"example.com/freezeframe/internal/lane/clock"
@@ -15,7 +16,7 @@ import (
 type Vetting struct {
 	span   clock.Span
 	stored []vetted // by slot
-	// seen has, by serial, how many of each open set's logged runs have been looked at.
+	// seen has, by its number, how many of each open set's logged runs have been looked at.
 	seen map[uint64]int
 	// doubtful has, in order, the slots that may be Overlapping.
 	doubtful []uint32
@@ -97,16 +98,16 @@ func (v *Vetting) Doubtful(open []*Set) (slots []uint32, flooded bool) {
 			}
 		}
 	}
+	maps.DeleteFunc(v.seen, func(number uint64, _ int) bool {
+		return !slices.ContainsFunc(open, func(s *Set) bool { return s.open.number == number })
+	})
 	return slices.Clone(v.doubtful), v.flooded
 }
 
 // follow returns how many of a set's logged runs had been looked at, and whether its log has all the others.
 func (v *Vetting) follow(s *Set) (seen int, logged bool) {
-	if s.Serial() == 0 {
-		return 0, false
-	}
-	seen, known := v.seen[s.Serial()]
-	v.seen[s.Serial()] = s.open.runs.Follow()
+	seen, known := v.seen[s.open.number]
+	v.seen[s.open.number] = s.open.runs.Follow()
 	return seen, known && s.open.runs.Has(seen)
 }
 

@@ -143,7 +143,7 @@ func (b *blockJudge) join(h *reading) {
 	if joined := b.tileOf(h.joined); joined != nil {
 		b.signs = joined
 	}
-	for i := range h.tracks {
+	for i := 0; i < len(h.tracks) && b.sheet.blocks[b.block].byTrack; i++ {
 		t := &h.tracks[i]
 		loss, silence := b.tileOf(&h.byTrack[t.index()][0]), b.tileOf(&h.byTrack[t.index()][1])
 		if loss == nil && silence == nil {

@@ -22,9 +22,8 @@ type counter struct {
 	// findings has the seats of the present block that add to each fate, and standings the numbers of the fates with no votes.
 	findings  []finding
 	standings [3]uint32
-	// compared and affected are by block, and have the witnesses. Roll and spare are memory for their sum.
+	// compared and affected are by block, and have the witnesses. Spare is memory for their sum.
 	compared, affected []seatSet
-	roll               roll
 	spare              rowSet
 	// changes is by relay, and is zero between uses. See partial.changes.
 	changes []Histogram
@@ -211,12 +210,13 @@ func (c *counter) addWitnesses(hashes [][2]uint64) {
 		return
 	}
 	c.spare = c.spare[:0].forRows(len(c.table.rows))
-	c.sheet.takeRoll(&c.roll, c.compared, c.spare, hashes)
-	c.sum.compared.join(c.roll.rows)
-	c.sum.sum.Merge(c.roll.spared)
-	c.sheet.takeRoll(&c.roll, c.affected, c.spare, hashes)
-	c.sum.affected.join(c.roll.rows)
-	c.sum.sum.Merge(difference(c.roll.affected, c.roll.spared))
+	compared, affected := &c.sheet.compared, &c.sheet.affected
+	c.sheet.takeRoll(compared, c.compared, c.spare, hashes)
+	c.sheet.takeRoll(affected, c.affected, c.spare, hashes)
+	c.sum.compared.join(compared.rows)
+	c.sum.affected.join(affected.rows)
+	c.sum.sum.Merge(compared.spared)
+	c.sum.sum.Merge(difference(affected.affected, affected.spared))
 }
 
 func (c *counter) countAlone(row uint32, hash [2]uint64) {

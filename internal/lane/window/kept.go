@@ -146,7 +146,7 @@ func (ks *keptCounts) charge(k *keptCount) {
 
 // mend brings a count up to date, unless that cannot be done or does not pay.
 func (ks *keptCounts) mend(k *keptCount, j *judge, t *table, r *roster.Roster) (mended bool) {
-	edits, complete := ks.editsSince(k.mended, t.ticksBefore(j.Ruler.Span.To))
+	edits, complete := ks.editsSince(k.mended, j.ticksOn(t), t.ticksBefore(j.Ruler.Span.To))
 	if !complete || len(edits) > mostEdits || len(k.entries) > k.counted+mostAmendments {
 		return false
 	}
@@ -188,8 +188,8 @@ func (s *story) undo(now *story, edits []*edit) (others []*edit) {
 	return others
 }
 
-// editsSince returns the edits of the ticks before end, from a number on, by row and then in order.
-func (ks *keptCounts) editsSince(number, end int) (edits []*edit, complete bool) {
+// editsSince returns the edits of a ruler's ticks, which come before end, from a number on. They are by row, and then in order.
+func (ks *keptCounts) editsSince(number int, ruler pageTicks, end int) (edits []*edit, complete bool) {
 	for i := 0; i*logTicks < end && number < ks.edits; i++ {
 		log := &ks.logs[i]
 		if log.lacksBefore > number {
@@ -200,7 +200,7 @@ func (ks *keptCounts) editsSince(number, end int) (edits []*edit, complete bool)
 			if e.number < number {
 				break
 			}
-			if e.tick < end {
+			if e.tick < end && e.ticks.within(ruler) != (pageTicks{}) {
 				edits = append(edits, e)
 			}
 		}

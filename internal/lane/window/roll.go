@@ -44,24 +44,43 @@ func (s *sheet) flipRows(rows rowSet, block int, seats seatSet) {
 	}
 }
 
-// takeRoll makes a roll of some seats of each block. They are mostly few or nearly all, and then it goes through the others.
-// Spare must be an empty set with room for all rows, and is left so.
-func (s *sheet) takeRoll(r *roll, byBlock []seatSet, spare rowSet, hashes [][2]uint64) {
-	var lead int32
-	for number, seats := range byBlock {
-		b := &s.blocks[number]
-		s.flipRows(spare, number, b.given&^b.summed)
-		lead, b.summed = lead+2*seats.len()-b.given.len(), b.given
+// seatedRoll is the roll of some seats of each block.
+type seatedRoll struct {
+	seats []seatSet
+	roll
+}
+
+// distance counts the seats that only one of them has.
+func (r *seatedRoll) distance(seats []seatSet) (n int32) {
+	r.seats = lengthened(r.seats, len(seats))
+	for block := range seats {
+		n += (seats[block] ^ r.seats[block]).len()
 	}
-	s.everybody.flip(spare, hashes)
-	if *r = (roll{rows: r.rows[:0]}); lead > 0 {
-		*r = roll{append(r.rows, s.everybody.rows...), s.everybody.spared, s.everybody.affected}
+	return n
+}
+
+func (r *seatedRoll) set(to *seatedRoll) {
+	*r = seatedRoll{append(r.seats[:0], to.seats...), roll{append(r.rows[:0], to.rows...), to.spared, to.affected}}
+}
+
+// takeRoll makes one of the sheet's rolls that of some seats. A count's witnesses are mostly few, or much like the last count's,
+// so it begins with the nearest of those. Spare must be an empty set with room for all rows, and is left so.
+func (s *sheet) takeRoll(r *seatedRoll, seats []seatSet, spare rowSet, hashes [][2]uint64) {
+	var fromNone int32
+	for _, some := range seats {
+		fromNone += some.len()
 	}
-	for number, seats := range byBlock {
-		if lead > 0 {
-			seats ^= s.blocks[number].given
-		}
-		s.flipRows(spare, number, seats)
+	switch fromOwn, fromCompared := r.distance(seats), s.compared.distance(seats); min(fromOwn, fromCompared, fromNone) {
+	case fromOwn:
+	case fromCompared:
+		r.set(&s.compared)
+	default:
+		r.set(new(seatedRoll))
+	}
+	r.seats = lengthened(r.seats, len(seats))
+	for block, some := range seats {
+		s.flipRows(spare, block, some^r.seats[block])
+		r.seats[block] = some
 	}
 	r.flip(spare, hashes)
 }

@@ -22,8 +22,8 @@ type sheet struct {
 	// wanted is by subscription, and counts the seats that have been asked for.
 	// filling is by group, and has one more than the number of the block that gets the next seat.
 	wanted, filling []uint32
-	// everybody has the rows of the seats that blocks have summed.
-	everybody roll
+	// compared and affected are the witnesses of the latest count.
+	compared, affected seatedRoll
 
 	// Tiles are cut from the slabs. So many of those are in use, and uncut is the rest of the last.
 	slabs       [][]signSet
@@ -43,8 +43,10 @@ func (s seatSet) len() int32 { return int32(bits.OnesCount64(uint64(s))) }
 type block struct {
 	group group
 	// given has all the seats that have been given out, and taken those that have not been vacated since.
-	given, taken, summed seatSet
-	sections             []section
+	given, taken seatSet
+	// byTrack says that it has a tile in some column of a track.
+	byTrack  bool
+	sections []section
 }
 
 // group is twice a subscription, plus one for the seats of tangles. Those have their signs in other columns.
@@ -84,8 +86,10 @@ func (s *sheet) reset(ticks int) {
 	*s = sheet{
 		// The spare tick keeps the same tick of all tiles from competing for one place in the processor's caches.
 		ticks: ticks + 1, blocks: s.blocks[:0], rows: s.rows[:0], reported: s.reported[:0],
-		wanted: s.wanted[:0], filling: s.filling[:0], everybody: roll{rows: s.everybody.rows[:0]}, slabs: s.slabs,
+		wanted: s.wanted[:0], filling: s.filling[:0], slabs: s.slabs, compared: s.compared, affected: s.affected,
 	}
+	s.compared.set(new(seatedRoll))
+	s.affected.set(new(seatedRoll))
 }
 
 // addSeat returns the number of a new one.
@@ -133,6 +137,7 @@ func (s *sheet) tileFor(c *column, block int) []signSet {
 	if len(s.uncut) < s.ticks {
 		s.uncut = s.nextSlab()
 	}
+	s.blocks[block].byTrack = s.blocks[block].byTrack || c.kinds == 0
 	s.listedTiles -= cap(c.tiles)
 	c.tiles = lengthened(c.tiles, len(s.blocks))
 	s.listedTiles += cap(c.tiles)
