@@ -90,6 +90,8 @@ Their figures cannot be measured again on the very same code.
 - [packed-runs](packed-runs.md): A session is touched once for a whole run of its reports.
 - [cost-of-a-report](cost-of-a-report.md): What saving costs the nodes at the peak, and the attempt to halve it.
 - [what-a-room-costs](what-a-room-costs.md): The fixed cost of a room, measured on calls of two or three.
+- [limit-of-apply](limit-of-apply.md): How far Apply is from its limit.
+- [beside-the-reports](beside-the-reports.md): What the nodes do at the peak beside applying and answering.
 
 ## Rooms and sessions
 
@@ -203,6 +205,7 @@ Their figures cannot be measured again on the very same code.
 - [session-tombstones](session-tombstones.md): An erasure remembers the sessions that it covered, and not only its time.
 - [erased-data-returns](erased-data-returns.md): Four ways in which erased data returned were closed one by one, and why no ledger was built. *Partly open.*
 - [erasures-in-steps](erasures-in-steps.md): Erasures in steps.
+- [sifting-by-the-slot](sifting-by-the-slot.md): Sifting an erased meeting by the slot.
 
 ## Deployment and upgrades
 
@@ -248,3 +251,4 @@ Their figures cannot be measured again on the very same code.
 - [digests-in-a-large-room](digests-in-a-large-room.md): The cluster's digests were compared with those of `diagnose` in a room of over 100,000.
 - [real-storm](real-storm.md): The benchmark's real storm, with viewers who all differ and callers who poll.
 - [where-the-time-goes](where-the-time-goes.md): The main job's time beside the hardware's limit, and what stands in the way. *Partly open.*
+- [many-machines-6](many-machines-6.md): The runs of 6.0.0 on many machines.

@@ -213,6 +213,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [One late stay revised every later final of its room](late-stay-revises-other-times.md).
 
 ## Misread tickets and sheets
+- [A mail with a slow date got a final "No episode"](slow-date-cuts-the-freeze.md).
 
 ### A sheet was read only in part, or differently when it was read again
 
@@ -500,6 +501,8 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [A shard with no majority locked agents out of the whole console](lost-shard-locks-agents-out.md).
 
 ## Hostile input and overload
+- [A storm of tickets got reports refused](storm-refuses-reports.md).
+- [A storm's probes went to copies that had no rasters](probes-left-with-a-census.md).
 
 ### One input's work or memory had no bound
 
@@ -559,6 +562,8 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [A flood of tickets starved the log that stores their finals](ticket-flood-collapses.md).
 
 ## Erasures after a restore
+- [A restore deleted the later meeting of a room that a false vouch had revived](restore-erases-later-meeting.md).
+- [After a false vouch, a newcomer kept an erased meeting](newcomer-keeps-erased-room.md).
 
 ### A trial was taken for the cluster, or the other way round
 
@@ -718,6 +723,8 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [A recording rounded fractions to thousandths](fractions-rounded.md).
 
 ## Replication and membership
+- [The upgrade deleted sessions that were registered again after a vouch](upgrade-sifts-repeated-sessions.md).
+- [An upgrade soon after a vouch gave up lanes that a later one would have kept](vouch-just-before-the-upgrade.md).
 
 ### A copy was trusted, or distrusted, wrongly after a restart or a vouch
 
@@ -809,6 +816,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [The pass after an upgrade kept a page for each scattered report](recount-fills-memory.md).
 - [One short report stopped a shard's seals for good](short-report-stops-seals.md).
 - [An edge that paused just as a quick roll began was shut out](edge-paused-before-roll.md).
+- [A vouch long before the upgrade was never mended](vouch-long-before-the-upgrade.md).
 
 ## Tests and the fault harness
 
