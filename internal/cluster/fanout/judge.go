@@ -1,7 +1,9 @@
 package fanout
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -23,7 +25,7 @@ type judgeRequest struct {
 }
 
 // JudgeCase has a case judged by a node that holds its room's home shard, or a shard that its relay's id picks.
-// Any node could judge it. This spreads the work over those that answer just now.
+// Any node could judge it. Rooms' cases are spread over those that answer just now.
 func (r *Router) JudgeCase(ctx context.Context, c incident.Case, mayClose bool) (query.Judgement, error) {
 	return r.judge(ctx, judgeRequest{Case: c, MayClose: mayClose})
 }
@@ -44,9 +46,27 @@ func (r *Router) judge(ctx context.Context, request judgeRequest) (j query.Judge
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	addr := r.copyToTry(id, r.readQuorum(ctx, []uint32{id}).order()[id], 0)
+	addr := r.readQuorum(ctx, []uint32{id}).judgeOf(id, c.Room)
 	request.Now = r.now().UnixMilli()
 	return r.judgeAt(ctx, addr, &request)
+}
+
+// judgeOf returns the copy of a shard that the room's id picks, if it is fit. So a room's cases share what their node keeps.
+// Otherwise it is the first to answer, which is mostly this node. Relays' cases all go there, as they hear the same large rooms.
+func (p *quorumRead) judgeOf(shard uint32, room string) string {
+	if near := p.nearCopies(shard); room != "" && len(near) > 0 {
+		picked := copyPickedBy(room, near)
+		await(context.Background(), p.moment.answered(picked), time.Now().Add(promptLag))
+		if replies := p.replies(shard); readIndex(replies) != 0 && slices.Contains(p.router.health.current(shard, replies), picked) {
+			return picked
+		}
+	}
+	return p.router.copyToTry(shard, p.order()[shard], 0)
+}
+
+// copyPickedBy depends neither on the copies' order, nor on those that it does not pick.
+func copyPickedBy(room string, copies []string) string {
+	return slices.MaxFunc(copies, func(a, b string) int { return cmp.Compare(xxhash.Sum64String(a+room), xxhash.Sum64String(b+room)) })
 }
 
 func (r *Router) judgeAt(ctx context.Context, addr string, request *judgeRequest) (j query.Judgement, _ error) {
