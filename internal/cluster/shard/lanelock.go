@@ -16,7 +16,7 @@ type laneLock struct {
 	// changes counts the times that it has been held for writing.
 	changes uint64
 	// applyFirst is set while questions give way to Apply. See precedence.
-	applyFirst atomic.Pointer[chan struct{}]
+	applyFirst atomic.Pointer[term]
 }
 
 func (l *laneLock) Unlock() {
