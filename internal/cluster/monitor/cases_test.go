@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -113,6 +114,34 @@ func TestAnIncidentThatWasStoredBeforeIsNotCountedAgain(t *testing.T) {
 			}
 			if got := m.series.relays["fra"].incidents; got != want {
 				t.Errorf("with %d stored, %d are counted", stored, got)
+			}
+		})
+	}
+}
+
+func TestAnOverdueCaseIsNotJudgedAgainBeforeItMayCloseUnlessItHasGrown(t *testing.T) {
+	for grows, want := range map[bool][]time.Duration{false: {0, startAfter}, true: {0, 2 * roundEvery, startAfter}} {
+		bubble.Test(t, func(t *testing.T) {
+			began := time.Now()
+			var judged []time.Duration
+			m := &monitor{series: newSeries(), Config: Config{Cluster: oneShard{}, Judge: func(_ context.Context, _ incident.Case, mayClose bool) (query.Judgement, error) {
+				judged = append(judged, time.Since(began))
+				return query.Judgement{Closed: mayClose}, nil
+			}}}
+			defer m.series.close()
+			d := newDocket(m)
+			suspect := incidentstore.Suspect{Case: incident.Case{Subject: incident.Subject{Relay: "fra"}}, Trouble: command.Settled{Reports: 10}, Overdue: true}
+			for round := range 2 * startAfter / roundEvery {
+				if grows && round == 2 {
+					suspect.Trouble.Reports *= 2
+				}
+				d.step(t.Context(), []*shard.Pulse{{Suspects: []incidentstore.Suspect{suspect}}}, nil, make([]command.Review, 1))
+				m.running.Wait()
+				d.collect(t.Context(), 0)
+				time.Sleep(roundEvery)
+			}
+			if !slices.Equal(judged, want) {
+				t.Errorf("grows %v: it was judged after %v", grows, judged)
 			}
 		})
 	}
