@@ -337,9 +337,7 @@ func tallyOf(sets []seatSet) tallies {
 	var last [4]seatSet
 	for len(sets) > 0 {
 		if len(sets) < len(last) {
-			for i, seats := range sets {
-				last[i] = seats
-			}
+			copy(last[:], sets)
 			sets = last[:]
 		}
 		var a, b, carry seatSet

@@ -5,8 +5,8 @@ import "slices"
 const (
 	// A subscription gets blocks once so many seats would have it. Fewer are quicker to judge alone, and would waste the memory.
 	leastSeats = 12
-	// These bound that memory, whatever clients invent.
-	mostSeatedTracks, mostSeatedViews = 128, 4
+	// These bound that memory, whatever clients invent: the tracks of one subscription and of all, and the views of a row.
+	mostSeatedTracks, mostTracksOnSheet, mostSeatedViews = 128, 2048, 4
 )
 
 // newcomer is a row's view that has no seat yet.
@@ -24,10 +24,10 @@ func (t *table) seatRows() {
 	all := t.newcomers()
 	t.sheet.wanted = lengthened(t.sheet.wanted, len(t.subscriptions))
 	for i := range all {
-		t.sheet.wanted[all[i].subscription]++
+		t.want(all[i].subscription)
 	}
 	for i := range all {
-		if one := &all[i]; !t.isSeatable(one.subscription) {
+		if one := &all[i]; t.sheet.wanted[one.subscription] < leastSeats {
 			t.loosen(one.row)
 		}
 	}
@@ -78,10 +78,16 @@ func (t *table) newcomers() []newcomer {
 	return all
 }
 
-// isSeatable leaves out those who send, as an answer lists them.
-func (t *table) isSeatable(subscription uint32) bool {
-	taken := &t.subscriptions[subscription]
-	return !t.seatless && !taken.sends && len(taken.tracks) <= mostSeatedTracks && t.sheet.wanted[subscription] >= leastSeats
+// want counts a seat that is asked for, up to leastSeats. A subscription that gets no blocks never reaches that.
+// Those who send get none, as an answer lists them.
+func (t *table) want(subscription uint32) {
+	s, taken := &t.sheet, &t.subscriptions[subscription]
+	fits := len(taken.tracks) <= min(mostSeatedTracks, mostTracksOnSheet-s.tracks)
+	if wanted := &s.wanted[subscription]; *wanted < leastSeats && fits && !taken.sends && !t.seatless {
+		if *wanted++; *wanted == leastSeats {
+			s.tracks += len(taken.tracks)
+		}
+	}
 }
 
 func (t *table) loosen(row uint32) {

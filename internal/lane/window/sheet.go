@@ -22,6 +22,8 @@ type sheet struct {
 	// wanted is by subscription, and counts the seats that have been asked for.
 	// filling is by group, and has one more than the number of the block that gets the next seat.
 	wanted, filling []uint32
+	// tracks counts those of the subscriptions that have blocks.
+	tracks int
 	// compared and affected are the witnesses of the latest count.
 	compared, affected seatedRoll
 

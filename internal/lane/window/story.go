@@ -39,8 +39,6 @@ func (p *page) firstTickOf(one *summary.Interval) int { return p.tick(max(one.Fr
 // ticksBefore counts the ticks that begin before a time.
 func (p *page) ticksBefore(ms int64) int { return p.tick(ms-1) + 1 }
 
-func (p page) time(tick int) int64 { return p.covers.From + int64(tick)<<p.shift }
-
 // bounds returns the first tick of a time that overlaps the page, and the one after its last.
 func (p *page) bounds(from, to int64) (first, end int) {
 	return int(uint(p.tick(max(from, p.covers.From))) % pageLength), int(uint(p.tick(min(to, p.covers.To)-1))%pageLength) + 1

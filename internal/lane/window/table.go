@@ -21,6 +21,8 @@ type table struct {
 
 	rows    []row
 	tangles []tangle
+	// trailsRoom is how many trails a raster's tangles have memory for.
+	trailsRoom int
 	// bySender has the joined columns. Each sender has one at first, and gets another when a probe reads only some kinds of their tracks.
 	bySender [][]column
 	// byTrack has the other columns: those of loss, and those of silence.
@@ -220,7 +222,9 @@ func (t *table) mark(number uint32, s mapped, mark *summary.Interval) {
 
 func (t *table) markTangle(whole *tangle, of track, mark *summary.Interval) {
 	one := t.trailOf(of, mark)
+	t.trailsRoom -= cap(whole.trails)
 	whole.addTrail(&one)
+	t.trailsRoom += cap(whole.trails)
 	for _, seat := range whole.seated() {
 		t.drawTrail(seat, &one)
 	}
@@ -352,6 +356,6 @@ func (t *table) read(number uint32, ticks pageTicks, spare *story) *story {
 }
 
 func (t *table) bytes() int {
-	const row, tangle, tile = 32, 768, 24
-	return row*cap(t.rows) + tangle*len(t.tangles) + t.sheet.bytes() + tile*t.sheet.listedTiles
+	const row, tangle, trail, tile = 32, 256, 80, 24
+	return row*cap(t.rows) + tangle*cap(t.tangles) + trail*t.trailsRoom + t.sheet.bytes() + tile*t.sheet.listedTiles
 }
