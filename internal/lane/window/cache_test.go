@@ -210,7 +210,7 @@ func TestARasterThatFellBehindMissesNothing(t *testing.T) {
 	for i := range late {
 		lane.add(t, 0, &late[i])
 	}
-	for i := range 140_000 {
+	for i := range 270_000 {
 		lane.add(t, 0, &entry{session: fmt.Sprint(i % 2), at: clock.Placement{End: epoch + 600_000 + 500*int64(i)}})
 	}
 	got, after := askCached(cache, &p, &lane.roster, lane.sets)
