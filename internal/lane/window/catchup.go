@@ -86,7 +86,7 @@ const (
 func (x *raster) catchUp(r *roster.Roster, h *holdings, until int64) readiness {
 	const mostAlone, mostVacated = 1 << 17, 1 << 15
 	// A row that is told again leaves its seats empty.
-	outgrown := x.sheet.vacated > mostVacated
+	outgrown := x.bitmap.vacated > mostVacated
 	if outgrown || len(x.alone.all) > mostAlone || len(x.relays.list()) > 2*mostRelays {
 		return spent
 	}

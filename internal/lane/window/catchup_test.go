@@ -68,10 +68,10 @@ func TestARasterForgetsWhatASetThatHasGoneHadSaid(t *testing.T) {
 	}
 }
 
-// withdraw takes a viewer out of a set of waiting reports, and adds the reports to another set, so many ms later.
-func (l *followedLane) withdraw(t *testing.T, name string, from, to int, laterMs int64) {
+// withdraw takes a viewer out of the first set, and adds the reports to a set, so many ms later.
+func (l *followedLane) withdraw(t *testing.T, name string, to int, laterMs int64) {
 	slot, _ := l.roster.Slot(name)
-	l.sets[from].Withdraw(slot, func() { l.addViewer(t, from, name, hitThroughout) })
+	l.sets[0].Withdraw(slot, func() { l.addViewer(t, 0, name, hitThroughout) })
 	for _, e := range viewer(name, hitThroughout) {
 		e.at.End += laterMs
 		l.add(t, to, &e)
@@ -91,9 +91,9 @@ func TestOnlyARowWhoseReportsMoveIsToldAgain(t *testing.T) {
 		retold int
 	}{
 		{"another session's reports wait", func() { l.addViewer(t, 0, "new", hitThroughout) }, 0},
-		{"some cease to wait", func() { l.withdraw(t, "gone0", 0, 1, 0) }, 0},
-		{"some move", func() { l.withdraw(t, "gone1", 0, 0, 3000) }, 1},
-		{"some move and cease to wait", func() { l.withdraw(t, "gone2", 0, 1, -3000) }, 1},
+		{"some cease to wait", func() { l.withdraw(t, "gone0", 1, 0) }, 0},
+		{"some move", func() { l.withdraw(t, "gone1", 0, 3000) }, 1},
+		{"some move and cease to wait", func() { l.withdraw(t, "gone2", 1, -3000) }, 1},
 		{"a seal makes the set again, without the one that had moved", func() {
 			l.sets[0] = summary.NewSet()
 			for n := 3; n < 20; n++ {

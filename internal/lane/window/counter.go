@@ -8,21 +8,21 @@ import (
 	"example.com/freezeframe/internal/lib/prefetch"
 )
 
-// counter judges all the rows of a table: the seated ones a block at a time, and the others one by one.
+// counter judges all the rows of a table: the seated ones a bank at a time, and the others one by one.
 type counter struct {
-	blockJudge
+	bankJudge
 	table *table
 	sum   *partial
-	// present is by block. It has the seats that are judged there.
+	// present is by bank. It has the seats that are judged there.
 	present []seatSet
 	// alone lists the rows that are loose, or had several views on the ruler.
 	alone []uint32
-	// readings is by sender, for the subscription of the present block.
+	// readings is by sender, for the subscription of the present bank.
 	readings []reading
-	// findings has the seats of the present block that add to each fate, and standings the numbers of the fates with no votes.
+	// findings has the seats of the present bank that add to each fate, and standings the numbers of the fates with no votes.
 	findings  []finding
 	standings [3]uint32
-	// compared and affected are by block, and have the witnesses. Spare is memory for their sum.
+	// compared and affected are by bank, and have the witnesses. Spare is memory for their sum.
 	compared, affected []seatSet
 	spare              rowSet
 	// changes is by relay, and is zero between uses. See partial.changes.
@@ -44,10 +44,10 @@ var spareCounters = sync.Pool{New: func() any { return new(counter) }}
 func (j *judge) countAll(t *table, hashes [][2]uint64, sum *partial) {
 	c := spareCounters.Get().(*counter)
 	c.table, c.sum = t, sum
-	c.open(j, &t.sheet, t.tick(j.Ruler.Span.From))
+	c.open(j, &t.bitmap, t.tick(j.Ruler.Span.From))
 	rows, relays := len(t.rows), len(t.relays.list())
 	c.changes = lengthened(c.changes, relays)
-	c.compared, c.affected = lengthened(c.compared[:0], len(t.sheet.blocks)), lengthened(c.affected[:0], len(t.sheet.blocks))
+	c.compared, c.affected = lengthened(c.compared[:0], len(t.bitmap.banks)), lengthened(c.affected[:0], len(t.bitmap.banks))
 	sum.compared, sum.affected = sum.compared.forRows(rows), sum.affected.forRows(rows)
 
 	c.findPresent()
@@ -62,7 +62,7 @@ func (j *judge) countAll(t *table, hashes [][2]uint64, sum *partial) {
 		}
 	}
 	// After a panic the memory may not be as the next count expects it, so this is not deferred.
-	c.judge, c.sheet, c.reported, c.signs, c.table, c.sum = nil, nil, nil, nil, nil, nil
+	c.judge, c.bitmap, c.reported, c.signs, c.table, c.sum = nil, nil, nil, nil, nil, nil
 	clear(c.readings[:cap(c.readings)])
 	spareCounters.Put(c)
 }
@@ -79,11 +79,11 @@ func (c *counter) share(relay, fate uint32) *int32 {
 
 // findPresent finds the seats that reported on the ruler, and sets apart the rows that did so in more than one.
 func (c *counter) findPresent() {
-	s := c.sheet
+	s := c.bitmap
 	c.present, c.alone = c.present[:0], c.alone[:0]
-	for number := range s.blocks {
-		seats := s.blocks[number].taken
-		if s.blocks[number].group.tangled() {
+	for number := range s.banks {
+		seats := s.banks[number].taken
+		if s.banks[number].group.tangled() {
 			c.turnTo(number)
 			seats &= anyOn(c.reported, c.whole)
 		}
@@ -93,14 +93,14 @@ func (c *counter) findPresent() {
 		whole := &c.table.tangles[i]
 		var views seatSet
 		for _, seat := range whole.seated() {
-			views += c.present[seat.number/blockSeats] >> (seat.number % blockSeats) & 1
+			views += c.present[seat.number/bankSeats] >> (seat.number % bankSeats) & 1
 		}
 		if views < 2 && !whole.loose {
 			continue
 		}
 		c.alone = append(c.alone, whole.row)
 		for _, seat := range whole.seated() {
-			c.present[seat.number/blockSeats] &^= 1 << (seat.number % blockSeats)
+			c.present[seat.number/bankSeats] &^= 1 << (seat.number % bankSeats)
 		}
 	}
 }
@@ -117,23 +117,23 @@ func (c *counter) countSeated() {
 		if present == 0 {
 			continue
 		}
-		if its := c.sheet.blocks[number].group.subscription(); its != subscription {
+		if its := c.bitmap.banks[number].group.subscription(); its != subscription {
 			subscription, c.readings = its, c.appendReadings(c.readings[:0], c.table, its)
 		}
 		c.fetch(number + 2)
 		c.turnTo(number)
 		if present &= anyOn(c.reported, c.Core&c.whole); present != 0 {
-			c.countBlock(present)
+			c.countBank(present)
 		}
 	}
 }
 
-// fetch asks the processor for most of what a block will need.
+// fetch asks the processor for most of what a bank will need.
 func (c *counter) fetch(number int) {
 	if number >= len(c.present) {
 		return
 	}
-	prefetch.Front(&c.sheet.reported[number*c.sheet.ticks+c.first], uintptr(c.length)*unsafe.Sizeof(seatSet(0))).Fetch()
+	prefetch.Front(&c.bitmap.reported[number*c.bitmap.ticks+c.first], uintptr(c.length)*unsafe.Sizeof(seatSet(0))).Fetch()
 	for i := range c.readings {
 		if h := &c.readings[i]; h.joined != nil && h.joined.tile(number) != nil {
 			from := h.read.First()
@@ -142,7 +142,7 @@ func (c *counter) fetch(number int) {
 	}
 }
 
-func (c *counter) countBlock(present seatSet) {
+func (c *counter) countBank(present seatSet) {
 	c.findings = c.findings[:0]
 	for i := range c.readings {
 		h := &c.readings[i]
@@ -160,7 +160,7 @@ func (c *counter) countBlock(present seatSet) {
 		}
 		c.countLosses()
 	}
-	b := &c.sheet.blocks[c.block]
+	b := &c.bitmap.banks[c.bank]
 	for _, on := range b.sections {
 		for _, f := range c.findings {
 			if seats := f.seats & on.seats; seats != 0 {
@@ -178,10 +178,10 @@ func (c *counter) fateOfVote(h *reading, place int) uint32 {
 	return h.fates[place] - 1
 }
 
-// countLosses adds up what the present block's witnesses lost, and forgets it.
+// countLosses adds up what the present bank's witnesses lost, and forgets it.
 func (c *counter) countLosses() {
-	lost, b := &c.lost, &c.sheet.blocks[c.block]
-	c.compared[c.block], c.affected[c.block] = lost.compared, lost.affected
+	lost, b := &c.lost, &c.bitmap.banks[c.bank]
+	c.compared[c.bank], c.affected[c.bank] = lost.compared, lost.affected
 	for tick, unhit := 0, lost.affected; tick < c.length && unhit != 0; tick++ {
 		c.sum.onsets[tick] += (lost.onset[tick] & unhit).len()
 		unhit &^= lost.onset[tick]
@@ -210,9 +210,9 @@ func (c *counter) addWitnesses(hashes [][2]uint64) {
 		return
 	}
 	c.spare = c.spare[:0].forRows(len(c.table.rows))
-	compared, affected := &c.sheet.compared, &c.sheet.affected
-	c.sheet.takeRoll(compared, c.compared, c.spare, hashes)
-	c.sheet.takeRoll(affected, c.affected, c.spare, hashes)
+	compared, affected := &c.bitmap.compared, &c.bitmap.affected
+	c.bitmap.takeMuster(compared, c.compared, c.spare, hashes)
+	c.bitmap.takeMuster(affected, c.affected, c.spare, hashes)
 	c.sum.compared.join(compared.rows)
 	c.sum.affected.join(affected.rows)
 	c.sum.sum.Merge(compared.spared)

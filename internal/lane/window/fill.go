@@ -66,7 +66,7 @@ func (t *table) markPlain(c *column, of track, mark *summary.Interval) {
 		return
 	}
 	if r := &t.rows[mark.Slot]; r.seat != 0 && t.takes(r.view, of) {
-		t.sheet.drawMark(c, r.seat-1, t.strokeOf(mark))
+		t.bitmap.drawMark(c, r.seat-1, t.strokeOf(mark))
 	}
 }
 
@@ -86,13 +86,13 @@ func (t *table) addSessions(slots []uint32, rowOf func(int) uint32, sets []mappe
 
 // fetchSigns asks the processor for the memory that some marks will be drawn on. For one alone, it would wait at each step of the way.
 func (t *table) fetchSigns(s mapped, marks []summary.Interval) {
-	if len(t.sheet.blocks) < leastBlocksToFetch {
+	if len(t.bitmap.banks) < leastBanksToFetch {
 		return
 	}
 	for i := range marks {
 		mark := &marks[i]
 		if of := s.trackOf(mark); of != noTrack && int(mark.Slot) < len(t.rows) {
-			if tile := t.bySender[of.sender()][0].tile(int((t.rows[mark.Slot].seat - 1) / blockSeats)); tile != nil {
+			if tile := t.bySender[of.sender()][0].tile(int((t.rows[mark.Slot].seat - 1) / bankSeats)); tile != nil {
 				prefetch.Of(&tile[t.firstTickOf(mark)%len(tile)]).Fetch()
 			}
 		}
@@ -106,5 +106,5 @@ func (t *table) fetchRows(some []summary.Interval) {
 	}
 }
 
-// A sheet of fewer blocks stays in the processor's caches.
-const leastBlocksToFetch = 32
+// A bitmap of fewer banks stays in the processor's caches.
+const leastBanksToFetch = 32

@@ -166,7 +166,7 @@ func (x *raster) mayBeOn(m *Moment) (slots []uint32) {
 			slots = append(slots, whole.row)
 		}
 	}
-	return x.sheet.appendOn(slots, relay, instant.first())
+	return x.bitmap.appendOn(slots, relay, instant.first())
 }
 
 func (x *raster) bytes() int {

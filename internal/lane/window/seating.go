@@ -3,10 +3,10 @@ package window
 import "slices"
 
 const (
-	// A subscription gets blocks once so many seats would have it. Fewer are quicker to judge alone, and would waste the memory.
+	// A subscription gets banks once so many seats would have it. Fewer are quicker to judge alone, and would waste the memory.
 	leastSeats = 12
 	// These bound that memory, whatever clients invent: the tracks of one subscription and of all, and the views of a row.
-	mostSeatedTracks, mostTracksOnSheet, mostSeatedViews = 128, 2048, 4
+	mostSeatedTracks, mostTracksOnBitmap, mostSeatedViews = 128, 2048, 4
 )
 
 // newcomer is a row's view that has no seat yet.
@@ -22,22 +22,22 @@ func (t *table) seatRows() {
 		return
 	}
 	all := t.newcomers()
-	t.sheet.wanted = lengthened(t.sheet.wanted, len(t.subscriptions))
+	t.bitmap.wanted = lengthened(t.bitmap.wanted, len(t.subscriptions))
 	for i := range all {
 		t.want(all[i].subscription)
 	}
 	for i := range all {
-		if one := &all[i]; t.sheet.wanted[one.subscription] < leastSeats {
+		if one := &all[i]; t.bitmap.wanted[one.subscription] < leastSeats {
 			t.loosen(one.row)
 		}
 	}
-	pen := runPen{sheet: &t.sheet}
+	pen := runPen{bitmap: &t.bitmap}
 	for _, i := range seatingOrder(all, len(t.relays.list()), 2*len(t.subscriptions)) {
 		one, r := &all[i], &t.rows[all[i].row]
 		if r.tangle != 0 && t.tangleOf(one.row).loose {
 			continue
 		}
-		seat := viewSeat{one.view, t.sheet.addSeat(one.row, one.group, one.relay)}
+		seat := viewSeat{one.view, t.bitmap.addSeat(one.row, one.group, one.relay)}
 		if pen.draw(seat.number, &one.ticks); r.tangle == 0 {
 			r.seat = seat.number + 1
 			continue
@@ -78,11 +78,11 @@ func (t *table) newcomers() []newcomer {
 	return all
 }
 
-// want counts a seat that is asked for, up to leastSeats. A subscription that gets no blocks never reaches that.
+// want counts a seat that is asked for, up to leastSeats. A subscription that gets no banks never reaches that.
 // Those who send get none, as an answer lists them.
 func (t *table) want(subscription uint32) {
-	s, taken := &t.sheet, &t.subscriptions[subscription]
-	fits := len(taken.tracks) <= min(mostSeatedTracks, mostTracksOnSheet-s.tracks)
+	s, taken := &t.bitmap, &t.subscriptions[subscription]
+	fits := len(taken.tracks) <= min(mostSeatedTracks, mostTracksOnBitmap-s.tracks)
 	if wanted := &s.wanted[subscription]; *wanted < leastSeats && fits && !taken.sends && !t.seatless {
 		if *wanted++; *wanted == leastSeats {
 			s.tracks += len(taken.tracks)
@@ -102,7 +102,7 @@ func seatingOrder(all []newcomer, relays, groups int) []uint32 {
 	for i := range order {
 		order[i] = uint32(i)
 	}
-	if len(all) > blockSeats {
+	if len(all) > bankSeats {
 		sortByKey(byRelay, order, relays, func(i uint32) uint32 { return all[i].relay })
 		sortByKey(order, byRelay, groups, func(i uint32) uint32 { return uint32(all[i].group) })
 	}
@@ -125,23 +125,23 @@ func sortByKey(sorted, list []uint32, keys int, keyOf func(uint32) uint32) {
 	}
 }
 
-// runPen is drawRun for many seats of one block after another. It notes only the ticks on which a run begins or ends, and carries them forward once for the block.
+// runPen is drawRun for many seats of one bank after another. It notes only the ticks on which a run begins or ends, and carries them forward once for the bank.
 type runPen struct {
-	sheet *sheet
-	block int
-	down  bool
-	edges [pageLength]seatSet
+	bitmap *bitmap
+	bank   int
+	down   bool
+	edges  [pageLength]seatSet
 }
 
 func (p *runPen) draw(seat uint32, ticks *pageTicks) {
-	if block := int(seat / blockSeats); block != p.block {
+	if bank := int(seat / bankSeats); bank != p.bank {
 		p.lift()
-		p.block = block
+		p.bank = bank
 	}
 	p.down = true
 	for half, rest := range ticks.edges() {
 		for ; rest != 0; rest &= rest - 1 {
-			p.edges[(half*rulerTicks+rest.First())%pageLength] ^= 1 << (seat % blockSeats)
+			p.edges[(half*rulerTicks+rest.First())%pageLength] ^= 1 << (seat % bankSeats)
 		}
 	}
 }
@@ -151,7 +151,7 @@ func (p *runPen) lift() {
 		return
 	}
 	var seats seatSet
-	words := p.sheet.reportedBy(p.block)
+	words := p.bitmap.reportedBy(p.bank)
 	for tick := range min(len(words), pageLength) {
 		seats, p.edges[tick] = seats^p.edges[tick], 0
 		words[tick] |= seats

@@ -9,7 +9,7 @@ import (
 )
 
 // table holds the stories of a lane's sessions, with a row for each. A plain row has one view, which many share, and its signs are
-// only on the sheet. Any other is a tangle, which has a story of its own.
+// only on the bitmap. Any other is a tangle, which has a story of its own.
 //
 // Everything in it is a union of ticks. So intervals may be added more than once, and in any order but that a row's runs come before seatRows, and its marks after.
 type table struct {
@@ -27,7 +27,7 @@ type table struct {
 	bySender [][]column
 	// byTrack has the other columns: those of loss, and those of silence.
 	byTrack [][2]column
-	sheet   sheet
+	bitmap  bitmap
 	// seatless says that it is never counted, so that all its rows may be loose.
 	seatless bool
 	// unseated lists the rows that have got a view since seatRows, some of them twice.
@@ -48,7 +48,7 @@ type tangle struct {
 	row uint32
 	// Only so many of its first stints and trails are in order.
 	tidyStints, tidyTrails int
-	// seats has one for each view, where the sheet has a copy of the story. If it is loose, it has none and is judged alone.
+	// seats has one for each view, where the bitmap has a copy of the story. If it is loose, it has none and is judged alone.
 	seats [mostSeatedViews]viewSeat
 	loose bool
 }
@@ -113,7 +113,7 @@ func (s *tangle) empty(row uint32) {
 func (t *table) reset(l *legend, p page) {
 	t.legend, t.page, t.joined, t.rows, t.tangles, t.unseated = l, p, nil, t.rows[:0], t.tangles[:0], t.unseated[:0]
 	t.bySender, t.byTrack, t.seatless = t.bySender[:0], t.byTrack[:0], false
-	t.sheet.reset(min(max(0, p.ticksBefore(p.covers.To)), pageLength))
+	t.bitmap.reset(min(max(0, p.ticksBefore(p.covers.To)), pageLength))
 }
 
 // grow makes room for so many rows, and for all of the legend's tracks.
@@ -169,7 +169,7 @@ func (t *table) attend(number uint32, s mapped, run *summary.Interval) {
 	case v.subscription == 0 || run.Length <= 0:
 	case r.view == v:
 		if r.seat != 0 {
-			t.sheet.drawRun(r.seat-1, ticks.without(r.reported))
+			t.bitmap.drawRun(r.seat-1, ticks.without(r.reported))
 		}
 		r.reported.join(&ticks)
 	case *r == row{}:
@@ -178,7 +178,7 @@ func (t *table) attend(number uint32, s mapped, run *summary.Interval) {
 		whole := t.tangleOf(number)
 		whole.addStint(stint{v, ticks})
 		if at := slices.IndexFunc(whole.seated(), func(s viewSeat) bool { return s.view == v }); at >= 0 {
-			t.sheet.drawRun(whole.seats[at].number, ticks)
+			t.bitmap.drawRun(whole.seats[at].number, ticks)
 		} else if !whole.loose {
 			t.unseated = append(t.unseated, number)
 		}
@@ -212,7 +212,7 @@ func (t *table) mark(number uint32, s mapped, mark *summary.Interval) {
 		columns, kind := t.columnsFor(r.view, of, mark)
 		for i := range columns {
 			if c := &columns[i]; c.has(kind) {
-				t.sheet.drawMark(c, r.seat-1, t.strokeOf(mark))
+				t.bitmap.drawMark(c, r.seat-1, t.strokeOf(mark))
 			}
 		}
 	default:
@@ -246,7 +246,7 @@ func (t *table) columnsFor(v view, of track, mark *summary.Interval) ([]column, 
 // drawTrail copies a tangle's trail to one of its seats.
 func (t *table) drawTrail(seat viewSeat, one *trail) {
 	if t.takes(seat.view, one.track) {
-		t.sheet.drawTrail(&t.byTrack[one.track.index()][bit(one.quiet)], seat.number, one)
+		t.bitmap.drawTrail(&t.byTrack[one.track.index()][bit(one.quiet)], seat.number, one)
 	}
 }
 
@@ -304,7 +304,7 @@ func (t *table) missingOfMark(s mapped, mark *summary.Interval) (missing pageTic
 func (t *table) clear(number uint32) {
 	r := &t.rows[number]
 	if r.seat != 0 {
-		t.sheet.vacate(r.seat - 1)
+		t.bitmap.vacate(r.seat - 1)
 	}
 	if *r = (row{tangle: r.tangle}); r.tangle != 0 {
 		whole := t.tangleOf(number)
@@ -315,7 +315,7 @@ func (t *table) clear(number uint32) {
 
 func (t *table) vacate(whole *tangle) {
 	for _, seat := range whole.seated() {
-		t.sheet.vacate(seat.number)
+		t.bitmap.vacate(seat.number)
 	}
 	whole.seats = [mostSeatedViews]viewSeat{}
 }
@@ -357,5 +357,5 @@ func (t *table) read(number uint32, ticks pageTicks, spare *story) *story {
 
 func (t *table) bytes() int {
 	const row, tangle, trail, tile = 32, 256, 80, 24
-	return row*cap(t.rows) + tangle*cap(t.tangles) + trail*t.trailsRoom + t.sheet.bytes() + tile*t.sheet.listedTiles
+	return row*cap(t.rows) + tangle*cap(t.tangles) + trail*t.trailsRoom + t.bitmap.bytes() + tile*t.bitmap.listedTiles
 }

@@ -106,7 +106,7 @@ func TestARasterThatMissedAMoveIsMadeAgain(t *testing.T) {
 	l := newFollowedLane(t, summary.NewSet())
 	l.addViewer(t, 0, "moved", hitThroughout)
 	l.check(t)
-	l.withdraw(t, "moved", 0, 0, 60_000)
+	l.withdraw(t, "moved", 0, 60_000)
 	// These fill the logs, which then lack the move.
 	for i := range 270_000 {
 		r := report.Report{Received: []report.Received{received(hostMic, 1000)}}

@@ -13,7 +13,7 @@ import (
 	"example.com/freezeframe/report"
 )
 
-// crowdsEntries is a crowd that fills blocks, in the order of arrival. Its tracks lose little, much or all, fall silent
+// crowdsEntries is a crowd that fills banks, in the order of arrival. Its tracks lose little, much or all, fall silent
 // and stall, each in spells of its own. Some sessions move, hide the tab, pause a track, or are placed vaguely.
 func crowdsEntries(dice *rand.Rand) (entries []entry) {
 	var arrivals []int64
@@ -81,7 +81,7 @@ func oddProbe(dice *rand.Rand) Probe {
 	return p
 }
 
-func TestBlocksAreJudgedAsTheirSessionsWouldBeAlone(t *testing.T) {
+func TestBanksAreJudgedAsTheirSessionsWouldBeAlone(t *testing.T) {
 	met, tangled, vacated := map[int]bool{}, 0, 0
 	for seed := range uint64(8) {
 		dice, cache := rand.New(rand.NewPCG(seed, 13)), NewScanCache(64<<20)
@@ -100,15 +100,15 @@ func TestBlocksAreJudgedAsTheirSessionsWouldBeAlone(t *testing.T) {
 						t.Fatalf("seed %d, for %+v (-plain +%s):\n%s", seed, p, way, cmp.Diff(want, got, equalAnswers))
 					}
 				}
-				if x != nil && len(x.sheet.blocks) > 2 {
+				if x != nil && len(x.bitmap.banks) > 2 {
 					noteCounters(met, want)
-					tangled, vacated = tangled+min(1, len(x.tangles)), vacated+min(1, x.sheet.vacated)
+					tangled, vacated = tangled+min(1, len(x.tangles)), vacated+min(1, x.bitmap.vacated)
 				}
 			}
 		}
 	}
 	if len(met) != len(counters{}) || min(tangled, vacated) < 100 {
-		t.Errorf("sheets met the counters %v. %d had tangled rows, and %d vacated seats", met, tangled, vacated)
+		t.Errorf("bitmaps met the counters %v. %d had tangled rows, and %d vacated seats", met, tangled, vacated)
 	}
 }
 
@@ -132,7 +132,7 @@ func TestTalliesCountAndCompare(t *testing.T) {
 	all := tallyOf(sets[:])
 	for length := range len(sets) + 1 {
 		n := tallyOf(sets[:length])
-		for seat := range blockSeats {
+		for seat := range bankSeats {
 			count := min(length, seat+1)
 			for least := -1; least <= rulerTicks+2; least++ {
 				if got := n.atLeast(least)>>seat&1 != 0; got != (count >= least) {

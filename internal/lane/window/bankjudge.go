@@ -5,17 +5,17 @@ import (
 	"slices"
 )
 
-// blockJudge is the judge for a block of a sheet. Where the judge has a bit for each tick, it has a seatSet. A seeded test holds the two to the same answers.
-type blockJudge struct {
+// bankJudge is the judge for a bank of a bitmap. Where the judge has a bit for each tick, it has a seatSet. A seeded test holds the two to the same answers.
+type bankJudge struct {
 	*judge
-	sheet *sheet
-	// first is the sheet's tick at which the ruler begins, and length is how many the ruler has. All other ticks here are the ruler's.
+	bitmap *bitmap
+	// first is the bitmap's tick at which the ruler begins, and length is how many the ruler has. All other ticks here are the ruler's.
 	first, length int
 	// core lists the core's ticks.
 	core []uint8
 
-	// block is the number of the present one.
-	block    int
+	// bank is the number of the present one.
+	bank     int
 	reported []seatSet
 	// watched and quiet are by tick, and with the signs are the traces on the present sender. Quiet is only set if silenced is.
 	watched, quiet [rulerTicks]seatSet
@@ -27,7 +27,7 @@ type blockJudge struct {
 	// saw follows from watched. While sawFor is not nil, both hold for any sender who is watched like that one.
 	saw    sights
 	sawFor *reading
-	// lost is what the block has lost of the probe's streams so far.
+	// lost is what the bank has lost of the probe's streams so far.
 	lost struct {
 		compared, affected seatSet
 		hit, onset         [rulerTicks]seatSet
@@ -70,19 +70,19 @@ type sights struct {
 	wouldShow, missedOpening seatSet
 }
 
-func (b *blockJudge) open(j *judge, s *sheet, first int) {
-	b.judge, b.sheet, b.first, b.length, b.core = j, s, first, bits.Len64(uint64(j.whole)), b.core[:0]
+func (b *bankJudge) open(j *judge, s *bitmap, first int) {
+	b.judge, b.bitmap, b.first, b.length, b.core = j, s, first, bits.Len64(uint64(j.whole)), b.core[:0]
 	for rest := j.Core & j.whole; rest != 0; rest &= rest - 1 {
 		b.core = append(b.core, uint8(rest.First()))
 	}
 	clear(b.watched[b.length:]) // the opening may lie past the ruler's end
 }
 
-func (b *blockJudge) turnTo(block int) {
-	b.block, b.reported, b.sawFor = block, b.sheet.reportedBy(block)[b.first:][:b.length], nil
+func (b *bankJudge) turnTo(bank int) {
+	b.bank, b.reported, b.sawFor = bank, b.bitmap.reportedBy(bank)[b.first:][:b.length], nil
 }
 
-func (b *blockJudge) appendReadings(all []reading, t *table, subscription uint32) []reading {
+func (b *bankJudge) appendReadings(all []reading, t *table, subscription uint32) []reading {
 	selectors := b.selectorsFor(subscription)
 	for i := range selectors {
 		h := reading{selector: &selectors[i], byTrack: t.byTrack, read: b.whole}
@@ -105,7 +105,7 @@ func (b *blockJudge) appendReadings(all []reading, t *table, subscription uint32
 }
 
 // votesOn returns the seats that cast each vote on a sender, by its place.
-func (b *blockJudge) votesOn(h *reading, present seatSet) *[voteKinds]seatSet {
+func (b *bankJudge) votesOn(h *reading, present seatSet) *[voteKinds]seatSet {
 	b.votes = [voteKinds]seatSet{}
 	if b.Roll != 0 {
 		heard := anyOn(b.reported, b.Roll&b.whole)
@@ -129,21 +129,21 @@ var (
 	everybody = [rulerTicks]seatSet(slices.Repeat([]seatSet{^seatSet(0)}, rulerTicks))
 )
 
-// tileOf returns the present block's signs in a column, on the ruler. Either may be nil.
-func (b *blockJudge) tileOf(c *column) []signSet {
-	if c == nil || c.tile(b.block) == nil {
+// tileOf returns the present bank's signs in a column, on the ruler. Either may be nil.
+func (b *bankJudge) tileOf(c *column) []signSet {
+	if c == nil || c.tile(b.bank) == nil {
 		return nil
 	}
-	return c.tile(b.block)[b.first:][:b.length]
+	return c.tile(b.bank)[b.first:][:b.length]
 }
 
 // join is selector.join.
-func (b *blockJudge) join(h *reading) {
+func (b *bankJudge) join(h *reading) {
 	b.silenced, b.signs, b.counted = false, noSigns[:b.length], &b.watched
 	if joined := b.tileOf(h.joined); joined != nil {
 		b.signs = joined
 	}
-	for i := 0; i < len(h.tracks) && b.sheet.blocks[b.block].byTrack; i++ {
+	for i := 0; i < len(h.tracks) && b.bitmap.banks[b.bank].byTrack; i++ {
 		t := &h.tracks[i]
 		loss, silence := b.tileOf(&h.byTrack[t.index()][0]), b.tileOf(&h.byTrack[t.index()][1])
 		if loss == nil && silence == nil {
@@ -179,7 +179,7 @@ func (b *blockJudge) join(h *reading) {
 // all is every seat if the set has a tick, and otherwise none.
 func (t Ticks) all(tick int) seatSet { return -seatSet(t >> (tick % rulerTicks) & 1) }
 
-func (b *blockJudge) addSigns(tile []signSet, counted Ticks) {
+func (b *bankJudge) addSigns(tile []signSet, counted Ticks) {
 	if tile == nil {
 		return
 	}
@@ -194,7 +194,7 @@ func (b *blockJudge) addSigns(tile []signSet, counted Ticks) {
 }
 
 // watchThroughSilence is for a sender of whom the probe does not know when they were idle.
-func (b *blockJudge) watchThroughSilence(h *reading) {
+func (b *bankJudge) watchThroughSilence(h *reading) {
 	clear(b.watched[:b.length])
 	clear(b.quiet[:b.length])
 	for i := range h.tracks {
@@ -213,7 +213,7 @@ func (b *blockJudge) watchThroughSilence(h *reading) {
 }
 
 // see is sightOf.
-func (b *blockJudge) see(h *reading) {
+func (b *bankJudge) see(h *reading) {
 	saw := &b.saw
 	saw.seen = b.tally(&b.watched, b.Core&b.whole)
 	vouched := saw.seen
@@ -227,7 +227,7 @@ func (b *blockJudge) see(h *reading) {
 }
 
 // classify fills in the votes of the classes. It returns the seats that have one, and those of them that are Later or worse.
-func (b *blockJudge) classify(present seatSet) (judged, struck seatSet) {
+func (b *bankJudge) classify(present seatSet) (judged, struck seatSet) {
 	heavy, touched := b.words[0][:len(b.core)], b.words[1][:len(b.core)]
 	signs := b.signs
 	if b.Slack > 0 {
@@ -262,7 +262,7 @@ func (b *blockJudge) classify(present seatSet) (judged, struck seatSet) {
 }
 
 // widened has, for each of the core's ticks, what is touched and heavy within the slack of it.
-func (b *blockJudge) widened() []signSet {
+func (b *bankJudge) widened() []signSet {
 	slack := min(b.Slack, rulerTicks)
 	for _, tick := range b.core {
 		var touched, heavy seatSet
@@ -276,7 +276,7 @@ func (b *blockJudge) widened() []signSet {
 }
 
 // mostly returns those of some seats that have as many of the core's ticks as they need. They all have one.
-func (b *blockJudge) mostly(byTick []seatSet, among seatSet) seatSet {
+func (b *bankJudge) mostly(byTick []seatSet, among seatSet) seatSet {
 	if among == 0 {
 		return 0
 	}
@@ -285,7 +285,7 @@ func (b *blockJudge) mostly(byTick []seatSet, among seatSet) seatSet {
 }
 
 // hungry returns the seats that were missing packets for a quarter of the time in which they were hit.
-func (b *blockJudge) hungry() seatSet {
+func (b *bankJudge) hungry() seatSet {
 	hit, starved := b.words[0][:len(b.core)], b.words[1][:len(b.core)]
 	var ever, fed seatSet
 	for i, tick := range b.core {
@@ -301,7 +301,7 @@ func (b *blockJudge) hungry() seatSet {
 	return ever & part.doubledReaches(2, &all)
 }
 
-func (b *blockJudge) noteLosses(judged, struck seatSet) {
+func (b *bankJudge) noteLosses(judged, struck seatSet) {
 	lost := &b.lost
 	lost.compared, lost.affected = lost.compared|judged, lost.affected|struck
 	counted := b.counted[:len(b.signs)]
@@ -320,7 +320,7 @@ func anyOn(byTick []seatSet, ticks Ticks) (seats seatSet) {
 }
 
 // tally counts how many of some ticks each seat has.
-func (b *blockJudge) tally(byTick *[rulerTicks]seatSet, ticks Ticks) tallies {
+func (b *bankJudge) tally(byTick *[rulerTicks]seatSet, ticks Ticks) tallies {
 	words := b.words[2][:0]
 	for ; ticks != 0; ticks &= ticks - 1 {
 		words = append(words, byTick[ticks.First()%rulerTicks])

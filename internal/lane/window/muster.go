@@ -6,14 +6,14 @@ import (
 	"example.com/freezeframe/internal/diagnosis/verdict"
 )
 
-// roll is some rows, and the sums of their hashes if they were all spared or all affected.
-type roll struct {
+// muster is some rows, and the sums of their hashes if they were all spared or all affected.
+type muster struct {
 	rows             rowSet
 	spared, affected verdict.WitnessSum
 }
 
 // flip takes out those of some rows that it has, and adds the others. It leaves their set empty.
-func (r *roll) flip(rows rowSet, hashes [][2]uint64) {
+func (r *muster) flip(rows rowSet, hashes [][2]uint64) {
 	r.rows = lengthened(r.rows, len(rows))
 	// These are by whether the rows were in.
 	var spared, affected [2]verdict.WitnessSum
@@ -35,37 +35,37 @@ func difference(a, b verdict.WitnessSum) verdict.WitnessSum {
 	return verdict.WitnessSum{a[0] - b[0], a[1] - b[1]}
 }
 
-// flipRows flips the rows of some of a block's seats. Two seats of one row cancel out.
-func (s *sheet) flipRows(rows rowSet, block int, seats seatSet) {
-	all := (*[blockSeats]uint32)(s.rows[block*blockSeats:])
+// flipRows flips the rows of some of a bank's seats. Two seats of one row cancel out.
+func (s *bitmap) flipRows(rows rowSet, bank int, seats seatSet) {
+	all := (*[bankSeats]uint32)(s.rows[bank*bankSeats:])
 	for ; seats != 0; seats &= seats - 1 {
-		row := all[bits.TrailingZeros64(uint64(seats))%blockSeats]
+		row := all[bits.TrailingZeros64(uint64(seats))%bankSeats]
 		rows[row/64] ^= 1 << (row % 64)
 	}
 }
 
-// seatedRoll is the roll of some seats of each block.
-type seatedRoll struct {
+// seatedMuster is the muster of some seats of each bank.
+type seatedMuster struct {
 	seats []seatSet
-	roll
+	muster
 }
 
 // distance counts the seats that only one of them has.
-func (r *seatedRoll) distance(seats []seatSet) (n int32) {
+func (r *seatedMuster) distance(seats []seatSet) (n int32) {
 	r.seats = lengthened(r.seats, len(seats))
-	for block := range seats {
-		n += (seats[block] ^ r.seats[block]).len()
+	for bank := range seats {
+		n += (seats[bank] ^ r.seats[bank]).len()
 	}
 	return n
 }
 
-func (r *seatedRoll) set(to *seatedRoll) {
-	*r = seatedRoll{append(r.seats[:0], to.seats...), roll{append(r.rows[:0], to.rows...), to.spared, to.affected}}
+func (r *seatedMuster) set(to *seatedMuster) {
+	*r = seatedMuster{append(r.seats[:0], to.seats...), muster{append(r.rows[:0], to.rows...), to.spared, to.affected}}
 }
 
-// takeRoll makes one of the sheet's rolls that of some seats. A count's witnesses are mostly few, or much like the last count's,
+// takeMuster makes one of the bitmap's musters that of some seats. A count's witnesses are mostly few, or much like the last count's,
 // so it begins with the nearest of those. Spare must be an empty set with room for all rows, and is left so.
-func (s *sheet) takeRoll(r *seatedRoll, seats []seatSet, spare rowSet, hashes [][2]uint64) {
+func (s *bitmap) takeMuster(r *seatedMuster, seats []seatSet, spare rowSet, hashes [][2]uint64) {
 	var fromNone int32
 	for _, some := range seats {
 		fromNone += some.len()
@@ -75,12 +75,12 @@ func (s *sheet) takeRoll(r *seatedRoll, seats []seatSet, spare rowSet, hashes []
 	case fromCompared:
 		r.set(&s.compared)
 	default:
-		r.set(new(seatedRoll))
+		r.set(new(seatedMuster))
 	}
 	r.seats = lengthened(r.seats, len(seats))
-	for block, some := range seats {
-		s.flipRows(spare, block, some^r.seats[block])
-		r.seats[block] = some
+	for bank, some := range seats {
+		s.flipRows(spare, bank, some^r.seats[bank])
+		r.seats[bank] = some
 	}
 	r.flip(spare, hashes)
 }
