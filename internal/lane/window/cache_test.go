@@ -453,7 +453,7 @@ func TestACountOfSessionsWhoAllDiffer(t *testing.T) {
 	dice := rand.New(rand.NewPCG(3, 12))
 	var entries []entry
 	for session := range 1500 {
-		other := Stream{From: fmt.Sprint("sender", session%(2*mostCalmFates)), Track: "mic", Kind: report.Audio}
+		other := Stream{From: fmt.Sprint("sender", session%(128)), Track: "mic", Kind: report.Audio}
 		for second := range 14 {
 			r := report.Report{Dur: report.N(1000), Relay: "abc"[session%3:][:1], Received: []report.Received{received(hostMic, 300*dice.IntN(2))}}
 			if session > 1000 {

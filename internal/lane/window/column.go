@@ -11,13 +11,13 @@ type column struct {
 	grades []grades
 	// places has one more than each row's index in heads, in runs of runRows. starts has one more than where each run begins.
 	places, starts []uint32
-	// ordered is how many of the first trails are known to be in order of row.
-	ordered int
+	// tiles has, by block of the table's sheet, one more than where its signs begin.
+	tiles []uint32
 }
 
 const runRows = 64
 
-// head is all that most counts need of a trail.
+// head is all that there is to most trails.
 type head struct {
 	touched pageTicks
 	row     uint32
@@ -104,49 +104,13 @@ func (c *column) appendTrail(trails []trail, i int, of track, quiet bool) []trai
 }
 
 func (c *column) reset() {
-	*c = column{heads: c.heads[:0], grades: c.grades[:0], places: c.places[:0], starts: c.starts[:0]}
-}
-
-// inOrder returns a copy whose trails are in order of row, so that a count goes through its lists by row in one sweep.
-func (c *column) inOrder() column {
-	o := column{
-		kinds: c.kinds,
-		heads: make([]head, 0, roomFor(len(c.heads))), grades: make([]grades, 0, roomFor(len(c.grades))),
-		places: make([]uint32, 0, len(c.places)), starts: make([]uint32, len(c.starts)), ordered: len(c.heads),
-	}
-	for run, start := range c.starts {
-		if start == 0 {
-			continue
-		}
-		o.starts[run] = uint32(len(o.places)) + 1
-		for _, place := range c.places[start-1:][:runRows] {
-			if place != 0 {
-				h := c.heads[place-1]
-				if at := h.graded / 2; at != 0 {
-					o.grades = append(o.grades, c.grades[at-1])
-					h.graded = 2*uint32(len(o.grades)) + h.graded&hasTracks
-				}
-				o.heads = append(o.heads, h)
-				place = uint32(len(o.heads))
-			}
-			o.places = append(o.places, place)
-		}
-	}
-	return o
+	*c = column{heads: c.heads[:0], grades: c.grades[:0], places: c.places[:0], starts: c.starts[:0], tiles: c.tiles[:0]}
 }
 
 // roomFor leaves room for the trails that later reports begin.
 func roomFor(trails int) int { return trails + trails/8 }
 
-// keepInOrder puts the trails in order if a good part of them have been added since they last were.
-func (c *column) keepInOrder() {
-	const few, share = 256, 4
-	if added := len(c.heads) - c.ordered; added > few && added > c.ordered/share {
-		*c = c.inOrder()
-	}
-}
-
 func (c *column) bytes() int {
 	trails := unsafe.Sizeof(head{})*uintptr(cap(c.heads)) + unsafe.Sizeof(grades{})*uintptr(cap(c.grades))
-	return int(unsafe.Sizeof(*c)+trails) + 4*(cap(c.places)+cap(c.starts))
+	return int(unsafe.Sizeof(*c)+trails) + 4*(cap(c.places)+cap(c.starts)+cap(c.tiles))
 }

@@ -2,123 +2,71 @@ package window
 
 import (
 	"math/bits"
-	"slices"
 	"sync"
+
+	"example.com/freezeframe/internal/diagnosis/verdict"
+	"example.com/freezeframe/internal/lib/prefetch"
 )
 
-// counter judges all the rows of a table, in three passes.
-//
-// The first counts everybody as if they had had no sign. That depends only on what they took in and when they reported,
-// so few need judging. The second goes through each sender's trails, and corrects the votes of those who had a sign.
-// The third corrects the standing of those who lost one of the probe's streams.
+// counter judges all the rows of a table: the seated ones a block at a time, and the others one by one.
 type counter struct {
-	*judge
+	blockJudge
 	table *table
-	// first is the table's tick at which the ruler begins.
-	first  uint
-	ruler  cutter
-	hashes [][2]uint64
-	sum    *partial
-	// decisive is the ticks on which the finding of a session with no sign depends.
-	decisive Ticks
-
-	// By row, present is when a session reported, or nothing if its trails are not to be counted.
-	present []Ticks
-	// seats is by row too. Patterns has the first few hundred ways in which sessions were present on the decisive ticks.
-	seats    []seat
-	patterns []Ticks
-	// losses is by row too, and losing has the rows for which it is not zero.
-	losses []loss
-	losing rowSet
-	// moves and tolls are by relay. Like losses, they are zero between uses.
-	moves []moves
-	tolls []toll
-	calm  [1 << calmBits]calmFinding
-	// calmShares counts the first pass's sessions by the place of their fate in calmFates, and then by relay.
-	calmFates  []uint32
-	calmShares []int32
-	signs
+	sum   *partial
+	// present is by block. It has the seats that are judged there.
+	present []seatSet
+	// alone lists the seated rows that had several views on the ruler.
+	alone []uint32
+	// readings is by sender, for the subscription of the present block.
+	readings []reading
+	// findings has the seats of the present block that add to each fate, and standings the numbers of the fates with no votes.
+	findings  []finding
+	standings [3]uint32
+	// compared and affected have the seated witnesses.
+	compared, affected rowSet
+	// changes is by relay, and is zero between uses. See partial.changes.
+	changes []Histogram
 	// places has, by a hash of a relay and a fate, the index of their share. It is only a guess, so it is never cleared.
 	places [1 << placeBits]uint32
 }
 
-const (
-	calmBits, placeBits = 8, 12
-	// mostCalmFates is far more than a crowd has. Where everybody takes in others, the rest are judged alone.
-	mostCalmFates = 64
-	// unlearnt is the subscription of no row.
-	unlearnt = ^uint32(1)
-)
+const placeBits = 12
 
-// seat is a row's relay and, below it, the number of its pattern.
-type seat uint32
-
-// oddPattern stands for all that have no number.
-const oddPattern = 255
-
-func (s seat) relay() uint32 { return uint32(s >> 8) }
-
-func (s seat) pattern() uint8 { return uint8(s) }
-
-// loss is when a session was losing the probe's streams, and when sharply placed reports say so of a sender on whom it was affected.
-type loss struct{ hit, onset Ticks }
-
-// toll is what the third pass finds on one relay.
-type toll struct {
-	edges Histogram
-	// affected is by whether they stayed. Unspared is those of them whom the first pass has counted as spared.
-	affected [2]int32
-	unspared int32
-}
-
-// calmFinding is how all those fared who had one subscription, reported on the same ticks and had no sign.
-type calmFinding struct {
-	reported     Ticks
-	subscription uint32
-	// firstShare is where their fate's calmShares begin.
-	firstShare uint32
-	// compared has all bits set if they are witnesses.
-	compared uint64
-	pattern  seat
-}
-
-// moves is how many more sessions on one relay cast each vote on a sender than the first pass has counted.
-// It is indexed by the vote's class or silentCounter, plus starvedMove.
-type moves [2 * starvedMove]int32
-
-// Those at strayMove are Partly hit, and not Clean.
-const starvedMove, strayMove = 8, starvedCounter
-
-func (m *moves) add(v vote, n int32) {
-	m[(bits.TrailingZeros8(uint8(v))+starvedMove*int(v>>starvedCounter&1))%len(m)] += n
+type finding struct {
+	seats seatSet
+	fate  uint32
 }
 
 var spareCounters = sync.Pool{New: func() any { return new(counter) }}
 
-// countAll adds all of a table's rows to a sum that has no shares yet, or only few. A row's number must be its session's slot.
+// countAll adds all of a table's rows to a sum. A row's number must be its session's slot.
 func (j *judge) countAll(t *table, hashes [][2]uint64, sum *partial) {
+	t.prepareSheet()
 	c := spareCounters.Get().(*counter)
-	c.judge, c.table, c.first, c.hashes, c.sum = j, t, uint(t.tick(j.Ruler.Span.From)), hashes, sum
-	c.ruler = cutterOf(c.first, j.whole)
-	c.decisive = j.around | j.Core | j.Opening | j.Roll
+	c.table, c.sum = t, sum
+	c.open(j, &t.sheet, t.tick(j.Ruler.Span.From))
 	rows, relays := len(t.views), len(t.relays.list())
-	c.present, c.losses, c.losing = slices.Grow(c.present[:0], rows)[:rows], lengthened(c.losses, rows), c.losing[:0].forRows(rows)
-	c.seats = slices.Grow(c.seats[:0], rows)[:rows]
-	// A row with no view counts nobody, but on relay 0.
-	c.moves, c.tolls = lengthened(c.moves, max(1, relays)), lengthened(c.tolls, relays)
+	c.changes = lengthened(c.changes, relays)
+	c.compared, c.affected = c.compared[:0].forRows(rows), c.affected[:0].forRows(rows)
 	sum.compared, sum.affected = sum.compared.forRows(rows), sum.affected.forRows(rows)
 
-	c.countAsCalm(max(1, relays))
-	if j.Roll == 0 { // a roll call reads no signs
-		for i := range j.tracks {
-			if sender := j.tracks[i].sender(); j.firstTracks[sender] == &j.tracks[i] {
-				c.countSigns(j.tracks[i], j.columnFor(t, sender), relays)
-			}
+	c.findPresent()
+	c.countSeated()
+	c.addWitnesses(hashes)
+	for _, some := range [...][]uint32{t.sheet.loose, c.alone} {
+		for _, row := range some {
+			c.countAlone(row, hashes[row])
 		}
 	}
-	c.countLosses(relays)
+	for relay := range relays {
+		if c.changes[relay] != (Histogram{}) {
+			sum.addEdgesOn(uint32(relay), &c.changes[relay])
+			c.changes[relay] = Histogram{}
+		}
+	}
 	// After a panic the memory may not be as the next count expects it, so this is not deferred.
-	c.judge, c.table, c.hashes, c.sum = nil, nil, nil, nil
+	c.judge, c.sheet, c.reported, c.table, c.sum = nil, nil, nil, nil, nil
+	clear(c.readings[:cap(c.readings)])
 	spareCounters.Put(c)
 }
 
@@ -132,156 +80,166 @@ func (c *counter) share(relay, fate uint32) *int32 {
 	return &(*all)[*guess].sessions
 }
 
-// countAsCalm is the first pass. It counts a session that sends, or that had several views, once and for all.
-func (c *counter) countAsCalm(relays int) {
-	for i := range c.calm {
-		c.calm[i] = calmFinding{subscription: unlearnt}
+// findPresent finds the seats that reported on the ruler, and sets apart the rows that did so in more than one.
+func (c *counter) findPresent() {
+	s := c.sheet
+	c.present, c.alone = c.present[:0], c.alone[:0]
+	for number, b := range s.blocks {
+		if b.tangled {
+			c.turnTo(number)
+			b.taken &= anyOn(c.reported, c.whole)
+		}
+		c.present = append(c.present, b.taken)
 	}
-	c.calmFates, c.calmShares, c.patterns = c.calmFates[:0], c.calmShares[:0], append(c.patterns[:0], 0)
-	for row := c.countKnownCalm(0); row < len(c.present); row = c.countKnownCalm(row) {
-		if counted := c.countOrLearn(uint32(row), relays); counted {
-			row++
+	for _, row := range s.tangled {
+		var views seatSet
+		for seat := range s.seatsOf(row) {
+			views += c.present[seat/blockSeats] >> (seat % blockSeats) & 1
+		}
+		if views < 2 {
+			continue
+		}
+		c.alone = append(c.alone, row)
+		for seat := range s.seatsOf(row) {
+			c.present[seat/blockSeats] &^= 1 << (seat % blockSeats)
 		}
 	}
-	for i, fate := range c.calmFates {
-		for relay, n := range c.calmShares[i*relays:][:relays] {
-			if n != 0 && !c.sum.fates[fate].empty() {
-				*c.share(uint32(relay), fate) += n
-			}
-		}
-	}
 }
 
-func (c *counter) calmFindingOf(reported Ticks, subscription uint32) *calmFinding {
-	const odd = 0x9e3779b97f4a7c15
-	return &c.calm[(reported+Ticks(subscription))*odd>>(64-calmBits)]
-}
-
-// countKnownCalm counts the rows from one on, and stops at the first whose calm finding is not known.
-func (c *counter) countKnownCalm(row int) (stop int) {
-	views := c.table.views
-	reports, present, hashes := c.table.reported[:len(views)], c.present[:len(views)], c.hashes[:len(views)]
-	seats := c.seats[:len(views)]
-	ruler, decisive, shares, compared := c.ruler, c.decisive, c.calmShares, c.sum.compared
-	var sum0, sum1 uint64
-	for ; uint(row) < uint(len(views)); row++ {
-		v, reported := views[row], ruler.cut(&reports[row])
-		present[row] = reported
-		calm := c.calmFindingOf(reported&decisive, v.subscription)
-		if calm.reported != reported&decisive || calm.subscription != v.subscription {
-			break
-		}
-		seats[row] = seat(v.relay<<8) | calm.pattern
-		shares[calm.firstShare+v.relay]++
-		compared[row>>6] |= calm.compared & 1 << (row & 63)
-		sum0, sum1 = sum0+hashes[row][0]&calm.compared, sum1+hashes[row][1]&calm.compared
-	}
-	c.sum.sum.Add([2]uint64{sum0, sum1}, false) // the spared add up linearly
-	return row
-}
-
-// countOrLearn counts a session that must be judged alone, and for any other finds out how it would have fared with no sign.
-func (c *counter) countOrLearn(row uint32, relays int) (counted bool) {
-	t, v := c.table, c.table.views[row]
-	var found fared
-	if v != severalViews && !t.subscriptions[v.subscription].sends {
-		c.judge.judge(&story{view: v, reported: t.reported[row]}, c.first, &found)
-		if at, fits := c.calmFateOf(found.standing, relays); fits {
-			reported := c.present[row] & c.decisive
-			*c.calmFindingOf(reported, v.subscription) = calmFinding{reported, v.subscription, uint32(at * relays), -uint64(bit(found.status >= spared)), c.patternOf(reported)}
-			return false
-		}
-	}
-	c.judgeRow(t, row, &found)
-	if found.status != absent {
-		*c.share(found.relay, c.sum.fateOf(found.standing, c.casts, &c.fates))++
-		c.tolls[found.relay].edges.addEdges(found.hit, 1)
-		c.sum.addStanding(&found, row, c.hashes[row], 1)
-		c.sum.setStatus(row, found.status)
-	}
-	c.present[row], c.seats[row] = 0, 0
-	return true
-}
-
-func (c *counter) patternOf(reported Ticks) seat {
-	if at := slices.Index(c.patterns, reported); at >= 0 {
-		return seat(at)
-	}
-	if len(c.patterns) == oddPattern {
-		return oddPattern
-	}
-	c.patterns = append(c.patterns, reported)
-	return seat(len(c.patterns) - 1)
-}
-
-// calmFateOf returns the place of the latest finding among the calmFates, unless there is no room for it.
-func (c *counter) calmFateOf(s standing, relays int) (at int, fits bool) {
-	fate := c.sum.fateOf(s, c.casts, &c.fates)
-	if at = slices.Index(c.calmFates, fate); at >= 0 || len(c.calmFates) == mostCalmFates {
-		return at, at >= 0
-	}
-	c.calmFates, c.calmShares = append(c.calmFates, fate), lengthened(c.calmShares, len(c.calmShares)+relays)
-	return len(c.calmFates) - 1, true
-}
-
-// countLosses is the third pass.
-func (c *counter) countLosses(relays int) {
-	sum, views, aftermath := c.sum, c.table.views, c.aftermath
-	var onsets [rulerTicks + 1]int32
-	var spared0, spared1 uint64
-	for i, losing := range c.losing {
-		affected, wasSpared := sum.affected[i], sum.compared[i]&sum.affected[i]
-		for ; losing != 0; losing &= losing - 1 {
-			at := bits.TrailingZeros64(losing)
-			row := 64*i + at
-			l, hash, on := c.losses[row], c.hashes[row], &c.tolls[views[row].relay]
-			c.losses[row] = loss{}
-			on.edges.addEdges(l.hit, 1)
-			if affected>>at&1 == 0 {
-				continue
-			}
-			unspared := wasSpared >> at & 1
-			spared0, spared1 = spared0+hash[0]&-unspared, spared1+hash[1]&-unspared
-			sum.sum.Add(hash, true)
-			on.unspared += int32(unspared)
-			on.affected[bit(c.present[row]&aftermath != 0)]++
-			onsets[l.onset.First()]++
-		}
-		c.losing[i] = 0
-	}
-	for i := range sum.affected {
-		sum.compared[i] |= sum.affected[i]
-	}
-	addWitness(&sum.sum, [2]uint64{spared0, spared1}, false, -1)
-	sum.onsets.add((*Histogram)(onsets[:]))
-	for relay := range uint32(relays) {
-		c.takeToll(relay)
-	}
-}
-
-// takeToll adds a relay's toll to the sum. A standing is a fate with no votes.
-func (c *counter) takeToll(relay uint32) {
-	on := &c.tolls[relay]
-	if *on == (toll{}) {
+func (c *counter) countSeated() {
+	if len(c.present) == 0 {
 		return
 	}
-	c.sum.addEdgesOn(relay, &on.edges)
 	for i, s := range [...]standing{{status: spared}, {affected, unknownSequel}, {affected, stayed}} {
-		if n := [...]int32{-on.unspared, on.affected[0], on.affected[1]}[i]; n != 0 {
-			*c.share(relay, c.sum.fateOf(s, nil, &c.fates)) += n
+		c.standings[i] = c.sum.fateOf(s, nil, &c.fates)
+	}
+	var subscription uint32
+	for number, present := range c.present {
+		if present == 0 {
+			continue
+		}
+		if its := c.sheet.blocks[number].subscription; its != subscription {
+			subscription, c.readings = its, c.appendReadings(c.readings[:0], c.table, its)
+		}
+		c.fetch(number + 2)
+		c.turnTo(number)
+		if present &= anyOn(c.reported, c.Core&c.whole); present != 0 {
+			c.countBlock(present)
 		}
 	}
-	*on = toll{}
 }
 
-// rowSet has a bit for each row.
-type rowSet []uint64
+// fetch asks the processor for most of what a block will need.
+func (c *counter) fetch(number int) {
+	if number >= len(c.present) {
+		return
+	}
+	prefetch.Front(&c.sheet.reported[number*c.sheet.ticks+c.first], uintptr(c.length)*8).Fetch()
+	for i := range c.readings {
+		if h := &c.readings[i]; h.joined != nil {
+			if tile := c.sheet.tile(h.joined, number); tile != nil {
+				from := h.read.First()
+				prefetch.Front(&tile[c.first+from], uintptr(bits.Len64(uint64(h.read))-from)*32).Fetch()
+			}
+		}
+	}
+}
 
-// forRows returns the set with room for so many rows.
-func (s rowSet) forRows(rows int) rowSet { return lengthened(s, (rows+63)/64) }
+func (c *counter) countBlock(present seatSet) {
+	c.findings = c.findings[:0]
+	for i := range c.readings {
+		h := &c.readings[i]
+		for place, seats := range c.votesOn(h, present) {
+			if seats != 0 {
+				c.findings = append(c.findings, finding{seats, c.fateOfVote(h, place)})
+			}
+		}
+	}
+	lost := &c.lost
+	if lost.compared != 0 {
+		stayed := lost.affected & anyOn(c.reported, c.aftermath)
+		for i, seats := range [...]seatSet{lost.compared &^ lost.affected, lost.affected &^ stayed, stayed} {
+			c.findings = append(c.findings, finding{seats, c.standings[i]})
+		}
+		c.countLosses()
+	}
+	b := &c.sheet.blocks[c.block]
+	for _, on := range c.sheet.sections[b.from:b.to] {
+		for _, f := range c.findings {
+			if seats := f.seats & on.seats; seats != 0 {
+				*c.share(on.relay, f.fate) += seats.len()
+			}
+		}
+	}
+}
 
-func (s rowSet) has(row uint32) bool { return int(row/64) < len(s) && s[row/64]>>(row%64)&1 != 0 }
+// fateOfVote returns the number of the fate that is one vote and no more.
+func (c *counter) fateOfVote(h *reading, place int) uint32 {
+	if h.fates[place] == 0 {
+		h.fates[place] = 1 + c.sum.fateOf(standing{status: leftOut}, []cast{castOf(h.sender, voteAt(place))}, &c.fates)
+	}
+	return h.fates[place] - 1
+}
 
-func (s rowSet) set(row uint32, in bool) {
-	s[row/64] = s[row/64]&^(1<<(row%64)) | uint64(bit(in))<<(row%64)
+// countLosses adds up what the present block's witnesses lost, and forgets it.
+func (c *counter) countLosses() {
+	lost, b := &c.lost, &c.sheet.blocks[c.block]
+	seats := (*[blockSeats]seat)(c.sheet.seats[c.block*blockSeats:])
+	c.compared.addSeats(seats, lost.compared)
+	c.affected.addSeats(seats, lost.affected)
+	for tick, unhit := 0, lost.affected; tick < c.length && unhit != 0; tick++ {
+		c.sum.onsets[tick] += (lost.onset[tick] & unhit).len()
+		unhit &^= lost.onset[tick]
+	}
+	hit := lost.hit[:min(c.length+1, rulerTicks)]
+	if everHit := anyOn(hit, c.whole); everHit != 0 {
+		for _, on := range c.sheet.sections[b.from:b.to] {
+			if on.seats&everHit == 0 {
+				continue
+			}
+			changes, before := c.changes[on.relay][:len(hit)], int32(0)
+			for tick, seats := range hit {
+				now := (seats & on.seats).len()
+				changes[tick], before = changes[tick]+now-before, now
+			}
+		}
+	}
+	clear(hit)
+	clear(lost.onset[:c.length])
+	lost.compared, lost.affected = 0, 0
+}
+
+func (s rowSet) addSeats(of *[blockSeats]seat, seats seatSet) {
+	for ; seats != 0; seats &= seats - 1 {
+		row := of[bits.TrailingZeros64(uint64(seats))%blockSeats].row
+		s[row/64] |= 1 << (row % 64)
+	}
+}
+
+// addWitnesses goes in order of slot, as the hashes lie.
+func (c *counter) addWitnesses(hashes [][2]uint64) {
+	var sum verdict.WitnessSum
+	for i, compared := range c.compared {
+		affected := c.affected[i]
+		c.sum.compared[i] |= compared
+		c.sum.affected[i] |= affected
+		for rest := compared &^ affected; rest != 0; rest &= rest - 1 {
+			sum.Add(hashes[64*i+bits.TrailingZeros64(rest)], false)
+		}
+		for rest := affected; rest != 0; rest &= rest - 1 {
+			sum.Add(hashes[64*i+bits.TrailingZeros64(rest)], true)
+		}
+	}
+	c.sum.sum.Merge(sum)
+}
+
+func (c *counter) countAlone(row uint32, hash [2]uint64) {
+	var found fared
+	if c.judgeRow(c.table, row, &found); found.status == absent {
+		return
+	}
+	*c.share(found.relay, c.sum.fateOf(found.standing, c.casts, &c.fates))++
+	c.changes[found.relay].addEdges(found.hit, 1)
+	c.sum.addStanding(&found, row, hash, 1)
+	c.sum.setStatus(row, found.status)
 }

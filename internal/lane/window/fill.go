@@ -87,6 +87,7 @@ func (t *table) addColumns(j *judge, sets []mapped) {
 			columns[sender] = j.columnFor(t, uint32(sender))
 		}
 	}
+	t.sheet.laid = false
 	c := spareCanvases.Get().(*canvas)
 	c.addMarks(t, columns, sets, func(*summary.Interval) bool { return true })
 	spareCanvases.Put(c)
@@ -102,7 +103,6 @@ func (c *canvas) addMarks(t *table, columns []*column, sets []mapped, wanted fun
 		painted, graded := c.trailsOn(sender)
 		to.heads, to.grades = slices.Grow(to.heads, roomFor(painted)), slices.Grow(to.grades, roomFor(graded))
 		c.wipe(sender, to)
-		to.ordered = painted
 	}
 }
 

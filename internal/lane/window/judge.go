@@ -319,7 +319,8 @@ func (j *judge) sightFor(ch *selector, watched Ticks) sight {
 // sightOf also takes the ticks on which the sender had nothing to send on any of the streams.
 func (j *judge) sightOf(watched, unsent Ticks) sight {
 	seen := watched & j.Core
-	vouched := seen != 0 && (watched&j.around == j.around || j.vouches(watched, unsent))
+	vouching := j.vouching(unsent)
+	vouched := seen != 0 && j.vouches((watched&vouching).Len(), vouching)
 	missedOpening := j.Opening&^watched != 0 || j.Opening == 0
 	return sight{watched, max(1, min(j.Need, (seen.Len()+1)/2)), bit(vouched)*wouldShow | bit(missedOpening)*fromOpening}
 }
@@ -372,14 +373,17 @@ var classes = func() (table [256]Class) {
 	return table
 }()
 
-// vouches reports whether reports on these ticks would have shown the episode. Missing reports are not health.
-func (j *judge) vouches(watched, unsent Ticks) bool {
-	const plentyMs = 4000
-	core := j.around
+// vouching returns the ticks on which a session must have reported, to show that it was spared. Missing reports are not health.
+func (j *judge) vouching(unsent Ticks) Ticks {
 	// Nobody can report on what was not sent. Asking for that would leave only those who were hit to vote.
-	if sent := core &^ unsent; 3*sent.Len() >= core.Len() {
-		core = sent
+	if sent := j.around &^ unsent; 3*sent.Len() >= j.around.Len() {
+		return sent
 	}
-	seen := (watched & core).Len()
-	return 4*seen >= 3*core.Len() || seen >= 2*j.Need && int64(seen-j.Slack)<<j.Ruler.Shift >= plentyMs
+	return j.around
+}
+
+// vouches reports whether reports on so many of those ticks would have shown the episode.
+func (j *judge) vouches(seen int, vouching Ticks) bool {
+	const plentyMs = 4000
+	return 4*seen >= 3*vouching.Len() || seen >= 2*j.Need && int64(seen-j.Slack)<<j.Ruler.Shift >= plentyMs
 }

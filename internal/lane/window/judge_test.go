@@ -20,7 +20,7 @@ func plainVote(j *judge, t traces, unsent Ticks) vote {
 		class = Together
 	case hit:
 		class = Later
-	case seen == 0 || !j.vouches(t.watched, unsent):
+	case seen == 0 || !j.vouches((t.watched&j.vouching(unsent)).Len(), j.vouching(unsent)):
 		return 0
 	case touched.Len() >= need && opened:
 		class = Grazed

@@ -2,7 +2,6 @@ package window
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 
 	"example.com/freezeframe/internal/diagnosis/symptom"
@@ -64,24 +63,9 @@ func (t *pageTicks) from(first uint) Ticks {
 	return t[0]>>(first%rulerTicks) | t[1]<<1<<(^first%rulerTicks)
 }
 
-// cutter does what from does for one ruler, in fewer steps. The ruler's ticks in the two halves never have the same bit, so one turn puts all in place.
-type cutter struct {
-	early, late Ticks
-	turn        int
-}
-
-func cutterOf(first uint, whole Ticks) cutter {
-	return cutter{whole << first, whole >> (rulerTicks - first), rulerTicks - int(first)}
-}
-
-func (c cutter) cut(t *pageTicks) Ticks {
-	return Ticks(bits.RotateLeft64(uint64(t[0]&c.early|t[1]&c.late), c.turn))
-}
-
-// onPage is the reverse of cut.
-func (c cutter) onPage(t Ticks) pageTicks {
-	turned := Ticks(bits.RotateLeft64(uint64(t), -c.turn))
-	return pageTicks{turned & c.early, turned & c.late}
+// edges returns the ticks that differ from the one before.
+func (t *pageTicks) edges() pageTicks {
+	return pageTicks{t[0] ^ t[0]<<1, t[1] ^ (t[1]<<1 | t[0]>>(rulerTicks-1))}
 }
 
 func (t *pageTicks) join(other *pageTicks) { t.add(other[0], other[1]) }

@@ -8,8 +8,8 @@ import (
 	"example.com/freezeframe/internal/lib/prefetch"
 )
 
-// table holds the stories of a lane's sessions, with a row for each. It is laid out by sender, so that a count reads
-// the few words that tell of a calm session, and the trails of only those who had a sign.
+// table holds the stories of a lane's sessions, with a row for each. It is laid out by sender, and has trails
+// for only those who had a sign. A count reads its sheet.
 //
 // Everything in it is a union of ticks. So intervals may be added in any order, and more than once.
 type table struct {
@@ -29,6 +29,7 @@ type table struct {
 	bySender [][]column
 	// byTrack has the other trails: those of loss, and those of silence.
 	byTrack [][2]column
+	sheet   sheet
 }
 
 // tangle is a story that is tidied only when it is read, so that a client who invents views or tracks costs no more than a sort.
@@ -66,6 +67,7 @@ var severalViews = view{subscription: ^uint32(0)}
 func (t *table) reset(l *legend, p page) {
 	t.legend, t.page, t.joined, t.views, t.reported = l, p, nil, t.views[:0], t.reported[:0]
 	clear(t.several)
+	t.sheet.laid = false
 	for i := range t.bySender {
 		t.bySender[i] = t.bySender[i][:1]
 		t.bySender[i][0].reset()
@@ -113,6 +115,7 @@ func (t *table) attend(row uint32, s mapped, run *summary.Interval) {
 	first, second := t.ticks(run.From, run.From+int64(run.Length))
 	switch only := t.views[row]; {
 	case v.subscription == 0 || run.Length <= 0:
+		return
 	case only == v || only.subscription == 0:
 		t.views[row] = v
 		t.reported[row].add(first, second)
@@ -125,6 +128,7 @@ func (t *table) attend(row uint32, s mapped, run *summary.Interval) {
 		t.several[row] = &tangle{story{stints: []stint{{only, t.reported[row]}, {v, pageTicks{first, second}}}}, true}
 		t.views[row], t.reported[row] = severalViews, pageTicks{}
 	}
+	t.sheet.addRun(row, v, pageTicks{first, second})
 }
 
 // trailOf returns a mark as a trail. It is on noTrack if nobody is judged on its stream.
@@ -150,6 +154,7 @@ func (t *table) mark(row uint32, s mapped, mark *summary.Interval) {
 	case one.track == noTrack:
 	case only == severalViews:
 		t.several[row].addTrail(&one)
+		t.addToSheet(row, t.columnOf(&one), &one)
 	default:
 		joined, columns := !one.quiet && t.joins(only, one.track), t.bySender[one.track.sender()]
 		for i := range columns {
@@ -157,9 +162,11 @@ func (t *table) mark(row uint32, s mapped, mark *summary.Interval) {
 			case c.kinds&t.kindOf(one.track) == 0:
 			case joined:
 				c.add(row, &one)
+				t.addToSheet(row, c, &one)
 			default:
 				c.headOf(row).graded |= hasTracks
-				t.byTrack[one.track.index()][bit(one.quiet)].add(row, &one)
+				t.columnOf(&one).add(row, &one)
+				t.addToSheet(row, t.columnOf(&one), &one)
 			}
 		}
 	}
@@ -195,10 +202,14 @@ func (t *table) joinsSender(sender uint32) bool {
 
 // joins reports whether the loss on a track of a session with one view goes on the sender's trail. Loss on a track that it did not take in does not count.
 func (t *table) joins(only view, of track) bool {
-	if !t.joinsSender(of.sender()) {
-		return false
-	}
-	taken := &t.subscriptions[only.subscription]
+	return t.joinsSender(of.sender()) && t.takes(only, of)
+}
+
+// columnOf returns the column for a trail that is not joined.
+func (t *table) columnOf(one *trail) *column { return &t.byTrack[one.track.index()][bit(one.quiet)] }
+
+func (t *table) takes(v view, of track) bool {
+	taken := &t.subscriptions[v.subscription]
 	if of.index() < lowTrackCount {
 		return taken.lowTracks&of.lowBit() != 0
 	}
@@ -234,7 +245,7 @@ func (t *table) firstMissingOfMark(s mapped, mark *summary.Interval) int {
 		}
 		return known.firstMissing(&one)
 	case one.quiet || !t.joins(only, one.track):
-		return t.byTrack[one.track.index()][bit(one.quiet)].firstMissing(mark.Slot, &one)
+		return t.columnOf(&one).firstMissing(mark.Slot, &one)
 	default:
 		first, columns := pageLength, t.bySender[one.track.sender()]
 		for i := range columns {
@@ -268,6 +279,7 @@ func (t *table) addSession(row, slot uint32, sets []mapped, wanted func(*summary
 func (t *table) hide(row uint32) {
 	t.views[row], t.reported[row] = view{}, pageTicks{}
 	delete(t.several, row)
+	t.sheet.loosen(row)
 }
 
 // clear empties a row.
@@ -339,7 +351,7 @@ func (t *table) appendOwnTrails(trails []trail, row uint32, of track) []trail {
 
 func (t *table) bytes() int {
 	const row, tangle = 24, 768
-	n := row*cap(t.views) + tangle*len(t.several)
+	n := row*cap(t.views) + tangle*len(t.several) + t.sheet.bytes()
 	t.eachColumn(func(c *column) { n += c.bytes() })
 	return n
 }

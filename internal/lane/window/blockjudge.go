@@ -1,0 +1,348 @@
+package window
+
+import "math/bits"
+
+// blockJudge is the judge for a block of a sheet. Where the judge has a bit for each tick, it has a seatSet. A seeded test holds the two to the same answers.
+type blockJudge struct {
+	*judge
+	sheet *sheet
+	// first is the sheet's tick at which the ruler begins, and length is how many the ruler has. All other ticks here are the ruler's.
+	first, length int
+	// core lists the core's ticks.
+	core []uint8
+
+	// block is the number of the present one.
+	block    int
+	reported []seatSet
+	// watched, quiet and signs are by tick, and are the traces on the present sender. Quiet is only set if silenced is.
+	watched, quiet [rulerTicks]seatSet
+	silenced       bool
+	signs          [rulerTicks]signSet
+	// saw follows from watched. While sawFor is not nil, both hold for any sender who is watched like that one.
+	saw    sights
+	sawFor *reading
+	// lost is what the block has lost of the probe's streams so far.
+	lost struct {
+		compared, affected seatSet
+		hit, onset         [rulerTicks]seatSet
+	}
+	votes [voteKinds]seatSet
+	// words is memory for what is tallied.
+	words [3][rulerTicks]seatSet
+}
+
+// reading is how the seats with one subscription are judged on one sender.
+type reading struct {
+	*selector
+	// joined is nil if the sender's tracks are apart.
+	joined  *column
+	byTrack [][2]column
+	// read has the ticks whose signs matter.
+	read Ticks
+	// A seat would have shown the episode if it watched on leastVouching of the vouching ticks.
+	vouching      Ticks
+	leastVouching int
+	// fates has, by the place of a vote, one more than the number of its fate once that has been needed.
+	fates [voteKinds]uint32
+}
+
+// The place of a vote is its class, plus starvedVotes if it is starved. That of unseen is the silent vote's.
+const starvedVotes, voteKinds = int(unseen) + 1, 2 * (int(unseen) + 1)
+
+func voteAt(place int) vote {
+	if Class(place) == unseen {
+		return 1 << silentCounter
+	}
+	return vote(1)<<(place%starvedVotes) | vote(place/starvedVotes)<<starvedCounter
+}
+
+// sights is a sight for each seat.
+type sights struct {
+	// seen counts the core's ticks that were watched.
+	seen                     tallies
+	wouldShow, missedOpening seatSet
+}
+
+func (b *blockJudge) open(j *judge, s *sheet, first int) {
+	b.judge, b.sheet, b.first, b.length, b.core = j, s, first, bits.Len64(uint64(j.whole)), b.core[:0]
+	for rest := j.Core & j.whole; rest != 0; rest &= rest - 1 {
+		b.core = append(b.core, uint8(rest.First()))
+	}
+	clear(b.watched[b.length:]) // the opening may lie past the ruler's end
+}
+
+func (b *blockJudge) turnTo(block int) {
+	b.block, b.reported, b.sawFor = block, b.sheet.reported[block*b.sheet.ticks+b.first:][:b.length], nil
+}
+
+func (b *blockJudge) appendReadings(all []reading, t *table, subscription uint32) []reading {
+	selectors := b.selectorsFor(subscription)
+	for i := range selectors {
+		h := reading{selector: &selectors[i], byTrack: t.byTrack, read: b.whole}
+		if b.Roll != 0 && !h.probed || b.Roll == 0 && len(h.tracks) == 0 {
+			continue
+		}
+		if !h.lost {
+			h.read &= b.around | b.Core | b.Lead
+		}
+		if b.Roll == 0 && h.read != 0 && t.joinsSender(h.sender) {
+			h.joined = b.columnFor(t, h.sender)
+		}
+		h.vouching = b.vouching(h.unsent)
+		for h.leastVouching <= rulerTicks && !b.vouches(h.leastVouching, h.vouching) {
+			h.leastVouching++
+		}
+		all = append(all, h)
+	}
+	return all
+}
+
+// votesOn returns the seats that cast each vote on a sender, by its place.
+func (b *blockJudge) votesOn(h *reading, present seatSet) *[voteKinds]seatSet {
+	b.votes = [voteKinds]seatSet{}
+	if b.Roll != 0 {
+		heard := anyOn(b.reported, b.Roll&b.whole)
+		b.votes[Heard], b.votes[Unheard] = present&heard, present&^heard
+		return &b.votes
+	}
+	b.join(h)
+	judged, struck := b.classify(present)
+	switch {
+	case h.lost:
+		b.noteLosses(judged, struck)
+	case b.silenced:
+		silent := b.tally(&b.quiet, b.Core&b.whole)
+		b.votes[unseen] = present &^ judged & silent.atLeast(max(1, b.Need))
+	}
+	return &b.votes
+}
+
+// join is selector.join.
+func (b *blockJudge) join(h *reading) {
+	clear(b.signs[:b.length])
+	if h.joined != nil {
+		b.addSigns(h.joined, h.read&^h.tracks[0].idle)
+	}
+	b.silenced = false
+	for i := range h.tracks {
+		t := &h.tracks[i]
+		columns := &h.byTrack[t.index()]
+		b.addSigns(&columns[0], h.read&^t.idle)
+		if t.vouched {
+			b.addSigns(&columns[1], h.read&^t.idle)
+		} else {
+			b.silenced = b.silenced || b.sheet.tile(&columns[1], b.block) != nil
+		}
+	}
+	if was := b.sawFor; was != nil && !b.silenced && was.steady.watched == h.steady.watched && was.vouching == h.vouching {
+		return
+	}
+	b.sawFor = h
+	if b.silenced {
+		b.watchThroughSilence(h)
+		b.sawFor = nil
+	} else {
+		for tick, seats := range b.reported {
+			b.watched[tick%rulerTicks] = seats & h.steady.watched.all(tick)
+		}
+	}
+	b.see(h)
+}
+
+// all is every seat if the set has a tick, and otherwise none.
+func (t Ticks) all(tick int) seatSet { return -seatSet(t >> (tick % rulerTicks) & 1) }
+
+func (b *blockJudge) addSigns(c *column, counted Ticks) {
+	tile := b.sheet.tile(c, b.block)
+	if tile == nil {
+		return
+	}
+	reported := b.reported
+	tile = tile[b.first:][:len(reported)]
+	for ; counted != 0; counted &= counted - 1 {
+		tick := counted.First() % rulerTicks
+		from, to, seats := &tile[tick], &b.signs[tick], reported[tick]
+		to.touched |= from.touched & seats
+		to.heavy |= from.heavy & seats
+		to.sharp |= from.sharp & seats
+		to.starved |= from.starved & seats
+	}
+}
+
+// watchThroughSilence is for a sender of whom the probe does not know when they were idle.
+func (b *blockJudge) watchThroughSilence(h *reading) {
+	clear(b.watched[:b.length])
+	clear(b.quiet[:b.length])
+	for i := range h.tracks {
+		t := &h.tracks[i]
+		silences := b.sheet.tile(&h.byTrack[t.index()][1], b.block)
+		for tick, seats := range b.reported {
+			var silent seatSet
+			if silences != nil && !t.vouched {
+				silent = silences[b.first+tick].touched
+			}
+			counted := seats &^ t.idle.all(tick)
+			b.watched[tick] |= counted &^ silent
+			b.quiet[tick] |= counted & silent
+		}
+	}
+}
+
+// see is sightOf.
+func (b *blockJudge) see(h *reading) {
+	saw := &b.saw
+	saw.seen = b.tally(&b.watched, b.Core&b.whole)
+	vouched := saw.seen
+	if h.vouching != b.Core&b.whole {
+		vouched = b.tally(&b.watched, h.vouching)
+	}
+	saw.wouldShow, saw.missedOpening = saw.seen.atLeast(1)&vouched.atLeast(h.leastVouching), -seatSet(bit(b.Opening == 0))
+	for rest := b.Opening; rest != 0; rest &= rest - 1 {
+		saw.missedOpening |= ^b.watched[rest.First()%rulerTicks]
+	}
+}
+
+// classify fills in the votes of the classes. It returns the seats that have one, and those of them that are Later or worse.
+func (b *blockJudge) classify(present seatSet) (judged, struck seatSet) {
+	heavy, touched := b.words[0][:len(b.core)], b.words[1][:len(b.core)]
+	var everHeavy, everTouched, opened seatSet
+	for i, tick := range b.core {
+		c := b.signs[tick%rulerTicks]
+		if b.Slack > 0 {
+			c = b.widened(int(tick))
+		}
+		seen := b.watched[tick%rulerTicks] & present
+		heavy[i], touched[i] = c.heavy&seen, c.touched&seen
+		everHeavy, everTouched, opened = everHeavy|c.heavy&seen, everTouched|c.touched&seen, opened|c.touched&seen&b.Opening.all(int(tick))
+	}
+	fromOpening, shown := opened|b.saw.missedOpening, b.saw.wouldShow&present
+	struck = b.mostly(heavy, everHeavy)
+	grazed := b.mostly(touched, everTouched&^struck&shown&fromOpening)
+	rest := shown &^ struck &^ grazed
+	b.votes[Clean], b.votes[Partly] = rest&^everTouched, rest&everTouched
+	if struck|grazed == 0 {
+		return shown, 0
+	}
+	var before seatSet
+	for lead := b.Lead & b.whole; lead != 0; lead &= lead - 1 {
+		before |= b.signs[lead.First()%rulerTicks].sharp
+	}
+	hungry := b.hungry()
+	for class, seats := range [...]seatSet{grazed, struck &^ fromOpening, struck & fromOpening & before, struck & fromOpening &^ before} {
+		b.votes[int(Grazed)+class], b.votes[starvedVotes+int(Grazed)+class] = seats&^hungry, seats&hungry
+	}
+	return shown | struck, struck
+}
+
+// widened has what is touched and heavy within the slack of a tick.
+func (b *blockJudge) widened(tick int) (c signSet) {
+	slack := min(b.Slack, rulerTicks)
+	for _, near := range b.signs[max(0, tick-slack):min(b.length, tick+slack+1)] {
+		c.touched, c.heavy = c.touched|near.touched, c.heavy|near.heavy
+	}
+	return c
+}
+
+// mostly returns those of some seats that have as many of the core's ticks as they need. They all have one.
+func (b *blockJudge) mostly(byTick []seatSet, among seatSet) seatSet {
+	if among == 0 {
+		return 0
+	}
+	n := tallyOf(byTick)
+	return among & (n.atLeast(b.Need) | n.doubledReaches(1, &b.saw.seen))
+}
+
+// hungry returns the seats that were missing packets for a quarter of the time in which they were hit.
+func (b *blockJudge) hungry() seatSet {
+	hit, starved := b.words[0][:len(b.core)], b.words[1][:len(b.core)]
+	var ever, fed seatSet
+	for i, tick := range b.core {
+		c := &b.signs[tick%rulerTicks]
+		hit[i], starved[i] = c.touched, c.touched&c.starved
+		ever, fed = ever|c.touched&c.starved, fed|c.touched&^c.starved
+	}
+	if ever&fed == 0 {
+		return ever
+	}
+	all, part := tallyOf(hit), tallyOf(starved)
+	return ever & part.doubledReaches(2, &all)
+}
+
+func (b *blockJudge) noteLosses(judged, struck seatSet) {
+	lost := &b.lost
+	lost.compared, lost.affected = lost.compared|judged, lost.affected|struck
+	for tick := range b.signs[:b.length] {
+		lost.hit[tick] |= b.signs[tick].heavy & judged
+		lost.onset[tick] |= b.signs[tick].sharp & struck
+	}
+}
+
+// anyOn returns the seats that have any of some ticks.
+func anyOn(byTick []seatSet, ticks Ticks) (seats seatSet) {
+	for ; ticks != 0; ticks &= ticks - 1 {
+		seats |= byTick[ticks.First()]
+	}
+	return seats
+}
+
+// tally counts how many of some ticks each seat has.
+func (b *blockJudge) tally(byTick *[rulerTicks]seatSet, ticks Ticks) tallies {
+	words := b.words[2][:0]
+	for ; ticks != 0; ticks &= ticks - 1 {
+		words = append(words, byTick[ticks.First()%rulerTicks])
+	}
+	return tallyOf(words)
+}
+
+// tallies has a number of up to rulerTicks for each seat, as its binary digits from the lowest up.
+type tallies [7]seatSet
+
+// tallyOf counts in how many of some sets each seat is.
+func tallyOf(sets []seatSet) (n tallies) {
+	var ones, twos seatSet
+	for ; len(sets) >= 4; sets = sets[4:] {
+		var a, b, fours seatSet
+		ones, a = addThree(ones, sets[0], sets[1])
+		ones, b = addThree(ones, sets[2], sets[3])
+		twos, fours = addThree(twos, a, b)
+		n.carry(2, fours)
+	}
+	n[0], n[1] = ones, twos
+	for _, seats := range sets {
+		n.carry(0, seats)
+	}
+	return n
+}
+
+func addThree(a, b, c seatSet) (sum, carry seatSet) { return a ^ b ^ c, a&b | (a^b)&c }
+
+// carry adds one to a digit of some seats.
+func (n *tallies) carry(digit int, seats seatSet) {
+	for ; digit < len(n); digit++ {
+		n[digit], seats = n[digit]^seats, n[digit]&seats
+	}
+}
+
+func (n *tallies) atLeast(least int) seatSet {
+	least = min(max(0, least), rulerTicks+1)
+	reach := ^seatSet(0)
+	for digit, seats := range n {
+		_, reach = addThree(seats, seatSet(least>>digit&1)-1, reach)
+	}
+	return reach
+}
+
+// doubledReaches returns the seats whose number is at least the other, once it has been doubled so many times.
+func (n *tallies) doubledReaches(times int, other *tallies) seatSet {
+	reach := ^seatSet(0)
+	for _, seats := range other[:times] {
+		reach &^= seats
+	}
+	for digit, seats := range other[times:] {
+		_, reach = addThree(n[digit], ^seats, reach)
+	}
+	for _, seats := range n[len(n)-times:] {
+		reach |= seats
+	}
+	return reach
+}
