@@ -1,6 +1,9 @@
 package window
 
-import "math/bits"
+import (
+	"math/bits"
+	"slices"
+)
 
 // blockJudge is the judge for a block of a sheet. Where the judge has a bit for each tick, it has a seatSet. A seeded test holds the two to the same answers.
 type blockJudge struct {
@@ -14,10 +17,13 @@ type blockJudge struct {
 	// block is the number of the present one.
 	block    int
 	reported []seatSet
-	// watched, quiet and signs are by tick, and are the traces on the present sender. Quiet is only set if silenced is.
+	// watched and quiet are by tick, and with the signs are the traces on the present sender. Quiet is only set if silenced is.
 	watched, quiet [rulerTicks]seatSet
 	silenced       bool
-	signs          [rulerTicks]signSet
+	// A sign counts only for the seats that counted has. If several columns have some, signs points to their union.
+	signs   []signSet
+	counted *[rulerTicks]seatSet
+	union   [rulerTicks]signSet
 	// saw follows from watched. While sawFor is not nil, both hold for any sender who is watched like that one.
 	saw    sights
 	sawFor *reading
@@ -27,7 +33,8 @@ type blockJudge struct {
 		hit, onset         [rulerTicks]seatSet
 	}
 	votes [voteKinds]seatSet
-	// words is memory for what is tallied.
+	// wide is memory for what is widened, and words for what is tallied.
+	wide  [rulerTicks]signSet
 	words [3][rulerTicks]seatSet
 }
 
@@ -117,21 +124,41 @@ func (b *blockJudge) votesOn(h *reading, present seatSet) *[voteKinds]seatSet {
 	return &b.votes
 }
 
+var (
+	noSigns   [rulerTicks]signSet
+	everybody = [rulerTicks]seatSet(slices.Repeat([]seatSet{^seatSet(0)}, rulerTicks))
+)
+
+// tileOf returns the present block's signs in a column, on the ruler. Either may be nil.
+func (b *blockJudge) tileOf(c *column) []signSet {
+	if c == nil || !c.hasTile(b.block) {
+		return nil
+	}
+	return b.sheet.tile(c, b.block)[b.first:][:b.length]
+}
+
 // join is selector.join.
 func (b *blockJudge) join(h *reading) {
-	clear(b.signs[:b.length])
-	if h.joined != nil {
-		b.addSigns(h.joined, h.read&^h.tracks[0].idle)
+	b.silenced, b.signs, b.counted = false, noSigns[:b.length], &b.watched
+	if joined := b.tileOf(h.joined); joined != nil {
+		b.signs = joined
 	}
-	b.silenced = false
 	for i := range h.tracks {
 		t := &h.tracks[i]
-		columns := &h.byTrack[t.index()]
-		b.addSigns(&columns[0], h.read&^t.idle)
+		loss, silence := b.tileOf(&h.byTrack[t.index()][0]), b.tileOf(&h.byTrack[t.index()][1])
+		if loss == nil && silence == nil {
+			continue
+		}
+		if b.counted != &everybody {
+			clear(b.union[:b.length])
+			b.addSigns(b.signs, h.read&h.steady.watched)
+			b.signs, b.counted = b.union[:b.length], &everybody
+		}
+		b.addSigns(loss, h.read&^t.idle)
 		if t.vouched {
-			b.addSigns(&columns[1], h.read&^t.idle)
+			b.addSigns(silence, h.read&^t.idle)
 		} else {
-			b.silenced = b.silenced || b.sheet.tile(&columns[1], b.block) != nil
+			b.silenced = b.silenced || silence != nil
 		}
 	}
 	if was := b.sawFor; was != nil && !b.silenced && was.steady.watched == h.steady.watched && was.vouching == h.vouching {
@@ -152,16 +179,13 @@ func (b *blockJudge) join(h *reading) {
 // all is every seat if the set has a tick, and otherwise none.
 func (t Ticks) all(tick int) seatSet { return -seatSet(t >> (tick % rulerTicks) & 1) }
 
-func (b *blockJudge) addSigns(c *column, counted Ticks) {
-	tile := b.sheet.tile(c, b.block)
+func (b *blockJudge) addSigns(tile []signSet, counted Ticks) {
 	if tile == nil {
 		return
 	}
-	reported := b.reported
-	tile = tile[b.first:][:len(reported)]
 	for ; counted != 0; counted &= counted - 1 {
 		tick := counted.First() % rulerTicks
-		from, to, seats := &tile[tick], &b.signs[tick], reported[tick]
+		from, to, seats := &tile[tick], &b.union[tick], b.reported[tick]
 		to.touched |= from.touched & seats
 		to.heavy |= from.heavy & seats
 		to.sharp |= from.sharp & seats
@@ -175,11 +199,11 @@ func (b *blockJudge) watchThroughSilence(h *reading) {
 	clear(b.quiet[:b.length])
 	for i := range h.tracks {
 		t := &h.tracks[i]
-		silences := b.sheet.tile(&h.byTrack[t.index()][1], b.block)
+		silences := b.tileOf(&h.byTrack[t.index()][1])
 		for tick, seats := range b.reported {
 			var silent seatSet
 			if silences != nil && !t.vouched {
-				silent = silences[b.first+tick].touched
+				silent = silences[tick].touched
 			}
 			counted := seats &^ t.idle.all(tick)
 			b.watched[tick] |= counted &^ silent
@@ -205,15 +229,18 @@ func (b *blockJudge) see(h *reading) {
 // classify fills in the votes of the classes. It returns the seats that have one, and those of them that are Later or worse.
 func (b *blockJudge) classify(present seatSet) (judged, struck seatSet) {
 	heavy, touched := b.words[0][:len(b.core)], b.words[1][:len(b.core)]
+	signs := b.signs
+	if b.Slack > 0 {
+		signs = b.widened()
+	}
 	var everHeavy, everTouched, opened seatSet
 	for i, tick := range b.core {
-		c := b.signs[tick%rulerTicks]
-		if b.Slack > 0 {
-			c = b.widened(int(tick))
-		}
-		seen := b.watched[tick%rulerTicks] & present
+		c, seen := &signs[tick], b.watched[tick%rulerTicks]&present
 		heavy[i], touched[i] = c.heavy&seen, c.touched&seen
-		everHeavy, everTouched, opened = everHeavy|c.heavy&seen, everTouched|c.touched&seen, opened|c.touched&seen&b.Opening.all(int(tick))
+		everHeavy, everTouched = everHeavy|heavy[i], everTouched|touched[i]
+	}
+	for opening := b.Opening & b.Core & b.whole; opening != 0; opening &= opening - 1 {
+		opened |= signs[opening.First()].touched & b.watched[opening.First()%rulerTicks]
 	}
 	fromOpening, shown := opened|b.saw.missedOpening, b.saw.wouldShow&present
 	struck = b.mostly(heavy, everHeavy)
@@ -225,7 +252,7 @@ func (b *blockJudge) classify(present seatSet) (judged, struck seatSet) {
 	}
 	var before seatSet
 	for lead := b.Lead & b.whole; lead != 0; lead &= lead - 1 {
-		before |= b.signs[lead.First()%rulerTicks].sharp
+		before |= b.signs[lead.First()].sharp & b.counted[lead.First()%rulerTicks]
 	}
 	hungry := b.hungry()
 	for class, seats := range [...]seatSet{grazed, struck &^ fromOpening, struck & fromOpening & before, struck & fromOpening &^ before} {
@@ -234,13 +261,18 @@ func (b *blockJudge) classify(present seatSet) (judged, struck seatSet) {
 	return shown | struck, struck
 }
 
-// widened has what is touched and heavy within the slack of a tick.
-func (b *blockJudge) widened(tick int) (c signSet) {
+// widened has, for each of the core's ticks, what is touched and heavy within the slack of it.
+func (b *blockJudge) widened() []signSet {
 	slack := min(b.Slack, rulerTicks)
-	for _, near := range b.signs[max(0, tick-slack):min(b.length, tick+slack+1)] {
-		c.touched, c.heavy = c.touched|near.touched, c.heavy|near.heavy
+	for _, tick := range b.core {
+		var touched, heavy seatSet
+		for near := max(0, int(tick)-slack); near < min(len(b.signs), int(tick)+slack+1); near++ {
+			counted := b.counted[near%rulerTicks]
+			touched, heavy = touched|b.signs[near].touched&counted, heavy|b.signs[near].heavy&counted
+		}
+		b.wide[tick%rulerTicks] = signSet{touched: touched, heavy: heavy}
 	}
-	return c
+	return b.wide[:]
 }
 
 // mostly returns those of some seats that have as many of the core's ticks as they need. They all have one.
@@ -257,9 +289,10 @@ func (b *blockJudge) hungry() seatSet {
 	hit, starved := b.words[0][:len(b.core)], b.words[1][:len(b.core)]
 	var ever, fed seatSet
 	for i, tick := range b.core {
-		c := &b.signs[tick%rulerTicks]
-		hit[i], starved[i] = c.touched, c.touched&c.starved
-		ever, fed = ever|c.touched&c.starved, fed|c.touched&^c.starved
+		c := &b.signs[tick]
+		touched := c.touched & b.counted[tick%rulerTicks]
+		hit[i], starved[i] = touched, touched&c.starved
+		ever, fed = ever|touched&c.starved, fed|touched&^c.starved
 	}
 	if ever&fed == 0 {
 		return ever
@@ -271,9 +304,10 @@ func (b *blockJudge) hungry() seatSet {
 func (b *blockJudge) noteLosses(judged, struck seatSet) {
 	lost := &b.lost
 	lost.compared, lost.affected = lost.compared|judged, lost.affected|struck
-	for tick := range b.signs[:b.length] {
-		lost.hit[tick] |= b.signs[tick].heavy & judged
-		lost.onset[tick] |= b.signs[tick].sharp & struck
+	counted := b.counted[:len(b.signs)]
+	for tick := range counted {
+		lost.hit[tick] |= b.signs[tick].heavy & counted[tick] & judged
+		lost.onset[tick] |= b.signs[tick].sharp & counted[tick] & struck
 	}
 }
 
@@ -298,30 +332,29 @@ func (b *blockJudge) tally(byTick *[rulerTicks]seatSet, ticks Ticks) tallies {
 type tallies [7]seatSet
 
 // tallyOf counts in how many of some sets each seat is.
-func tallyOf(sets []seatSet) (n tallies) {
-	var ones, twos seatSet
-	for ; len(sets) >= 4; sets = sets[4:] {
-		var a, b, fours seatSet
-		ones, a = addThree(ones, sets[0], sets[1])
-		ones, b = addThree(ones, sets[2], sets[3])
-		twos, fours = addThree(twos, a, b)
-		n.carry(2, fours)
+func tallyOf(sets []seatSet) tallies {
+	var n0, n1, n2, n3, n4, n5, n6 seatSet // an array would not stay in registers
+	var last [4]seatSet
+	for len(sets) > 0 {
+		if len(sets) < len(last) {
+			for i, seats := range sets {
+				last[i] = seats
+			}
+			sets = last[:]
+		}
+		var a, b, carry seatSet
+		n0, a = addThree(n0, sets[0], sets[1])
+		n0, b = addThree(n0, sets[2], sets[3])
+		n1, carry = addThree(n1, a, b)
+		n2, carry = n2^carry, n2&carry
+		n3, carry = n3^carry, n3&carry
+		n4, carry = n4^carry, n4&carry
+		n5, n6, sets = n5^carry, n6|n5&carry, sets[4:]
 	}
-	n[0], n[1] = ones, twos
-	for _, seats := range sets {
-		n.carry(0, seats)
-	}
-	return n
+	return tallies{n0, n1, n2, n3, n4, n5, n6}
 }
 
 func addThree(a, b, c seatSet) (sum, carry seatSet) { return a ^ b ^ c, a&b | (a^b)&c }
-
-// carry adds one to a digit of some seats.
-func (n *tallies) carry(digit int, seats seatSet) {
-	for ; digit < len(n); digit++ {
-		n[digit], seats = n[digit]^seats, n[digit]&seats
-	}
-}
 
 func (n *tallies) atLeast(least int) seatSet {
 	least = min(max(0, least), rulerTicks+1)

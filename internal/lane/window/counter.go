@@ -3,8 +3,8 @@ package window
 import (
 	"math/bits"
 	"sync"
+	"unsafe"
 
-	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lib/prefetch"
 )
 
@@ -22,8 +22,9 @@ type counter struct {
 	// findings has the seats of the present block that add to each fate, and standings the numbers of the fates with no votes.
 	findings  []finding
 	standings [3]uint32
-	// compared and affected have the seated witnesses.
-	compared, affected rowSet
+	// compared and affected are by block, and have the witnesses. Roll is memory for their sum.
+	compared, affected []seatSet
+	roll               roll
 	// changes is by relay, and is zero between uses. See partial.changes.
 	changes []Histogram
 	// places has, by a hash of a relay and a fate, the index of their share. It is only a guess, so it is never cleared.
@@ -41,13 +42,13 @@ var spareCounters = sync.Pool{New: func() any { return new(counter) }}
 
 // countAll adds all of a table's rows to a sum. A row's number must be its session's slot.
 func (j *judge) countAll(t *table, hashes [][2]uint64, sum *partial) {
-	t.prepareSheet()
+	t.prepareSheet(hashes)
 	c := spareCounters.Get().(*counter)
 	c.table, c.sum = t, sum
 	c.open(j, &t.sheet, t.tick(j.Ruler.Span.From))
 	rows, relays := len(t.views), len(t.relays.list())
 	c.changes = lengthened(c.changes, relays)
-	c.compared, c.affected = c.compared[:0].forRows(rows), c.affected[:0].forRows(rows)
+	c.compared, c.affected = lengthened(c.compared[:0], len(t.sheet.blocks)), lengthened(c.affected[:0], len(t.sheet.blocks))
 	sum.compared, sum.affected = sum.compared.forRows(rows), sum.affected.forRows(rows)
 
 	c.findPresent()
@@ -65,7 +66,7 @@ func (j *judge) countAll(t *table, hashes [][2]uint64, sum *partial) {
 		}
 	}
 	// After a panic the memory may not be as the next count expects it, so this is not deferred.
-	c.judge, c.sheet, c.reported, c.table, c.sum = nil, nil, nil, nil, nil
+	c.judge, c.sheet, c.reported, c.signs, c.table, c.sum = nil, nil, nil, nil, nil, nil
 	clear(c.readings[:cap(c.readings)])
 	spareCounters.Put(c)
 }
@@ -134,13 +135,11 @@ func (c *counter) fetch(number int) {
 	if number >= len(c.present) {
 		return
 	}
-	prefetch.Front(&c.sheet.reported[number*c.sheet.ticks+c.first], uintptr(c.length)*8).Fetch()
+	prefetch.Front(&c.sheet.reported[number*c.sheet.ticks+c.first], uintptr(c.length)*unsafe.Sizeof(seatSet(0))).Fetch()
 	for i := range c.readings {
-		if h := &c.readings[i]; h.joined != nil {
-			if tile := c.sheet.tile(h.joined, number); tile != nil {
-				from := h.read.First()
-				prefetch.Front(&tile[c.first+from], uintptr(bits.Len64(uint64(h.read))-from)*32).Fetch()
-			}
+		if h := &c.readings[i]; h.joined != nil && h.joined.hasTile(number) {
+			from := h.read.First()
+			prefetch.Front(&c.sheet.tile(h.joined, number)[c.first+from], uintptr(bits.Len64(uint64(h.read))-from)*unsafe.Sizeof(signSet{})).Fetch()
 		}
 	}
 }
@@ -184,9 +183,7 @@ func (c *counter) fateOfVote(h *reading, place int) uint32 {
 // countLosses adds up what the present block's witnesses lost, and forgets it.
 func (c *counter) countLosses() {
 	lost, b := &c.lost, &c.sheet.blocks[c.block]
-	seats := (*[blockSeats]seat)(c.sheet.seats[c.block*blockSeats:])
-	c.compared.addSeats(seats, lost.compared)
-	c.affected.addSeats(seats, lost.affected)
+	c.compared[c.block], c.affected[c.block] = lost.compared, lost.affected
 	for tick, unhit := 0, lost.affected; tick < c.length && unhit != 0; tick++ {
 		c.sum.onsets[tick] += (lost.onset[tick] & unhit).len()
 		unhit &^= lost.onset[tick]
@@ -209,28 +206,15 @@ func (c *counter) countLosses() {
 	lost.compared, lost.affected = 0, 0
 }
 
-func (s rowSet) addSeats(of *[blockSeats]seat, seats seatSet) {
-	for ; seats != 0; seats &= seats - 1 {
-		row := of[bits.TrailingZeros64(uint64(seats))%blockSeats].row
-		s[row/64] |= 1 << (row % 64)
-	}
-}
-
-// addWitnesses goes in order of slot, as the hashes lie.
+// addWitnesses adds the seated ones to the sum. All are first added as if they were spared.
 func (c *counter) addWitnesses(hashes [][2]uint64) {
-	var sum verdict.WitnessSum
-	for i, compared := range c.compared {
-		affected := c.affected[i]
-		c.sum.compared[i] |= compared
-		c.sum.affected[i] |= affected
-		for rest := compared &^ affected; rest != 0; rest &= rest - 1 {
-			sum.Add(hashes[64*i+bits.TrailingZeros64(rest)], false)
-		}
-		for rest := affected; rest != 0; rest &= rest - 1 {
-			sum.Add(hashes[64*i+bits.TrailingZeros64(rest)], true)
-		}
-	}
-	c.sum.sum.Merge(sum)
+	c.roll.take(c.sheet, c.compared, hashes)
+	c.sum.compared.join(c.roll.rows)
+	c.sum.sum.Merge(c.roll.spared)
+	c.roll.take(c.sheet, c.affected, hashes)
+	c.sum.affected.join(c.roll.rows)
+	c.sum.sum.Merge(c.roll.affected)
+	c.sum.sum.Merge(negated(c.roll.spared))
 }
 
 func (c *counter) countAlone(row uint32, hash [2]uint64) {

@@ -28,6 +28,8 @@ type sheet struct {
 	tangled []uint32
 	loose   []uint32
 	isLoose rowSet
+	// everybody adds up all the seats that were laid out.
+	everybody roll
 	// unseatable is how many were loose from the start, and toil how often the others have been judged since.
 	unseatable, toil int
 }
@@ -43,7 +45,8 @@ func (s seatSet) len() int32 { return int32(bits.OnesCount64(uint64(s))) }
 type block struct {
 	subscription uint32
 	tangled      bool
-	taken        seatSet
+	// laid has the seats that it was laid out with, and taken those that have not been taken away since.
+	laid, taken seatSet
 	// from and to are where its sections are.
 	from, to uint32
 }
@@ -71,22 +74,26 @@ const (
 )
 
 // prepareSheet lays the sheet out, for the first time or once judging the loose rows has cost as much as that.
-func (t *table) prepareSheet() {
+func (t *table) prepareSheet(hashes [][2]uint64) {
 	const rowsPerToil = 2
 	s := &t.sheet
 	if s.toil += len(s.loose) - s.unseatable; s.laid && s.toil <= len(t.views)/rowsPerToil {
 		return
 	}
 	*s = sheet{
-		laid: true, ticks: min(max(0, t.ticksBefore(t.covers.To))+1, pageLength),
+		laid: true, ticks: min(max(0, t.ticksBefore(t.covers.To)), pageLength) + 1,
 		blocks: s.blocks[:0], seats: s.seats[:0], firstSeats: lengthened(s.firstSeats[:0], len(t.views)), reported: s.reported[:0], signs: s.signs[:0],
-		sections: s.sections[:0], tangled: s.tangled[:0], loose: s.loose[:0], isLoose: s.isLoose[:0].forRows(len(t.views)),
+		sections: s.sections[:0], tangled: s.tangled[:0], loose: s.loose[:0], isLoose: s.isLoose[:0].forRows(len(t.views)), everybody: s.everybody,
 	}
 	t.eachColumn(func(c *column) { c.tiles = c.tiles[:0] })
 	for _, one := range t.chooseSeats() {
 		s.addSeat(one, t.views[one.row] == severalViews)
 	}
 	s.unseatable = len(s.loose)
+	s.everybody.reset(len(t.views))
+	for number, b := range s.blocks {
+		s.everybody.addSeats(s, number, b.laid, hashes)
+	}
 	if len(s.blocks) > 0 {
 		t.drawRows()
 	}
@@ -158,7 +165,7 @@ func (s *sheet) addSeat(one seat, tangled bool) {
 		s.sections, b.to = append(s.sections, section{relay: one.relay}), b.to+1
 	}
 	place := uint32(b.taken.len())
-	b.taken |= 1 << place
+	b.laid, b.taken = b.laid|1<<place, b.taken|1<<place
 	s.sections[b.to-1].seats |= 1 << place
 	if one.next = s.firstSeats[one.row]; tangled && one.next == 0 {
 		s.tangled = append(s.tangled, one.row)
@@ -291,7 +298,7 @@ func (s *sheet) drawTrail(c *column, seat uint32, touched pageTicks, g *grades) 
 		return
 	}
 	number, place := int(seat/blockSeats), seat%blockSeats
-	if s.tile(c, number) == nil {
+	if !c.hasTile(number) {
 		c.tiles = lengthened(c.tiles, len(s.blocks))
 		c.tiles[number], s.signs = uint32(len(s.signs))+1, lengthened(s.signs, len(s.signs)+s.ticks)
 	}
@@ -309,28 +316,14 @@ func (s *sheet) drawTrail(c *column, seat uint32, touched pageTicks, g *grades) 
 	}
 }
 
-// tile returns a block's signs in a column, by tick. It is nil if none of its seats has a trail there.
-func (s *sheet) tile(c *column, block int) []signSet {
-	if block >= len(c.tiles) || c.tiles[block] == 0 {
-		return nil
-	}
-	return s.signs[c.tiles[block]-1:][:s.ticks]
-}
+// hasTile reports whether any of a block's seats has a trail in the column.
+func (c *column) hasTile(block int) bool { return block < len(c.tiles) && c.tiles[block] != 0 }
+
+// tile returns, by tick, the signs of a block that has some in a column.
+func (s *sheet) tile(c *column, block int) []signSet { return s.signs[c.tiles[block]-1:][:s.ticks] }
 
 func (s *sheet) bytes() int {
 	const word, row, section = 8, 4, 16
 	sized := unsafe.Sizeof(block{})*uintptr(cap(s.blocks)) + unsafe.Sizeof(seat{})*uintptr(cap(s.seats)) + unsafe.Sizeof(signSet{})*uintptr(cap(s.signs))
 	return int(sized) + word*cap(s.reported) + section*cap(s.sections) + row*(cap(s.firstSeats)+cap(s.tangled)+cap(s.loose))
-}
-
-// rowSet has a bit for each row.
-type rowSet []uint64
-
-// forRows returns the set with room for so many rows.
-func (s rowSet) forRows(rows int) rowSet { return lengthened(s, (rows+63)/64) }
-
-func (s rowSet) has(row uint32) bool { return int(row/64) < len(s) && s[row/64]>>(row%64)&1 != 0 }
-
-func (s rowSet) set(row uint32, in bool) {
-	s[row/64] = s[row/64]&^(1<<(row%64)) | uint64(bit(in))<<(row%64)
 }
