@@ -52,8 +52,9 @@ func (q *Search) AskAttendance(g *Group) func() (map[Audience]Attendance, error)
 func (q *Search) rollCallOn(g *Group) window.Probe {
 	gathering := q.Gathering(g)
 	until := min(gathering.To, g.Episodes[0].CoreSpan().To, q.Reads.To-window.Reach-report.DefaultDur)
-	// Whoever has reported on any part of the last tick is heard, so that one begins at about the last instant.
-	span := clock.Span{From: tickStart(gathering.From - latticeMs/2), To: wholeTicks(until-latticeMs/4) + latticeMs}
+	// Whole seconds let a storm's tickets ask the same few questions.
+	const second = 1000
+	span := clock.Span{From: (gathering.From/second-1)*second + second/2, To: (until-1)/second*second + second/2}
 	var senders []string
 	for _, e := range g.Episodes {
 		senders = append(senders, e.From)
@@ -77,8 +78,6 @@ func (q *Search) gridOn(g *Group, span clock.Span) window.Grid {
 			grid.Tracks = append(grid.Tracks, stream.Track)
 		}
 	}
-	grid.Span = inWholeSeconds(grid.Span)
-	slices.Sort(grid.From)
 	slices.Sort(grid.Tracks)
 	return grid
 }

@@ -78,15 +78,15 @@ func (q *Search) ProbeFor(lead *Episode, episodes []*Episode) window.Probe {
 		core.From = max(core.From, min(q.Span.From, core.To-ProbeMs))
 		core.To = core.From + ProbeMs
 	}
-	placed := lead.placeExactly(core, limits)
-	// A witness seems hit for up to a tick longer than they were. Only an episode whose ticks are that long anyway can bear it.
-	if q.Crowded && placed.ruler.Shift >= latticeShift {
-		placed = lead.placeOnLattice(core, limits)
-	}
 	p := window.Probe{
-		Ruler: placed.ruler, Core: placed.core, Need: (placed.core.Len() + 1) / 2, Slack: placed.slack,
+		Ruler: window.NewRuler(core, leadMs+lead.ErrMs, trailMs+lead.ErrMs, limits),
 		Until: reads.To, Near: lead.Link.Relay,
 	}
+	for _, span := range lead.core {
+		p.Core |= p.Ruler.Ticks(span.Intersect(core))
+	}
+	p.Slack = int((lead.ErrMs + 1<<p.Ruler.Shift/2) >> p.Ruler.Shift)
+	p.Need = (p.Core.Len() + 1) / 2
 	if lead.Coarse {
 		// The loss was somewhere in a long report.
 		p.Ruler = window.NewRuler(lead.Reported(), 0, 0, limits)
@@ -96,10 +96,16 @@ func (q *Search) ProbeFor(lead *Episode, episodes []*Episode) window.Probe {
 		}
 		p.Need = max(1, min(p.Core.Len()/2, int(lead.WorstMs/2>>p.Ruler.Shift)))
 	} else if core.From == lead.core[0].From && !lead.HiddenStart {
-		p.Opening = placed.opening & p.Core
+		opening := int64(looseOpeningMs)
+		if lead.Outage {
+			opening = max(crispOpeningMs, lead.darkBy-core.From)
+		}
+		// Both are measured from the middle of a tick, so that a storm's tickets ask the same few questions.
+		p.Opening = p.Ruler.Ticks(clock.Span{From: core.From, To: p.Ruler.Middle(core.From) + opening}) & p.Core
 		// Trouble before the episode sets a witness apart only if the viewer had none then.
-		if lead.part != entire || touched(lead.viewings, func(b *sample) bool { return b.sign >= symptom.Lossy }).Overlap(placed.lead) == 0 {
-			p.Lead = p.Ruler.Ticks(placed.lead)
+		before := clock.Span{From: p.Ruler.Span.From, To: p.Ruler.Middle(lead.Span.From) - leadGapMs - lead.ErrMs - 1<<p.Ruler.Shift}
+		if lead.part != entire || touched(lead.viewings, func(b *sample) bool { return b.sign >= symptom.Lossy }).Overlap(before) == 0 {
+			p.Lead = p.Ruler.Ticks(before)
 		}
 	}
 	if lead.Viewer != nil {

@@ -37,7 +37,7 @@ func (q *Search) lookInto(missing spans, costMs int64) {
 	if last == nil {
 		return
 	}
-	u, grid := &unreported{missing: missing}, window.Grid{Span: inWholeSeconds(missing[0].Cover(missing[len(missing)-1])), Relay: last.Relay}
+	u, grid := &unreported{missing: missing}, window.Grid{Span: missing[0].Cover(missing[len(missing)-1]), Relay: last.Relay}
 	for i := range last.Received {
 		if t := &last.Received[i]; symptom.Watched(t, last.Hidden.On()) {
 			u.streams, grid.From = append(u.streams, window.Stream{From: t.From, Track: t.Track, Kind: t.Kind}), append(grid.From, t.From)

@@ -150,7 +150,9 @@ func (q *evaluation) askAhead(groups []*episode.Group) {
 		if !q.Gathering(g).Empty() {
 			q.AskAttendance(g)
 		}
-		if lead := g.Episodes[0]; len(lead.Intact) > 0 && !q.Senders[lead.From].ReportedOn(lead.CoreSpan()) {
+		lead := g.Episodes[0]
+		lostUnheardSender := len(lead.Intact) > 0 && !q.Senders[lead.From].ReportedOn(lead.CoreSpan())
+		if lostUnheardSender && lead.Link.Relay != "" {
 			q.AskViewersBefore(subject{Group: g, Relay: lead.Link.Relay})
 		}
 	}

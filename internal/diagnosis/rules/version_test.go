@@ -19,7 +19,7 @@ var findingsOf = map[int]string{
 	5: "d56962337ce730420257c27a",
 	6: "f35f94018b0326756d975f33",
 	7: "0979cccac61a5b44588ad38d",
-	8: "ff2e62968cf1ede238b985d5",
+	8: "3a3136d200d2085393ebd430",
 }
 
 // All final answers to one question have one digest for as long as rules_version stays the same, also across releases.

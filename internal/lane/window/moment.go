@@ -124,10 +124,7 @@ func beginMoments(q *Query, r *roster.Roster, sofar *Answer) []asking {
 		m := &q.Moments[i]
 		one := asking{moment: m, roster: r, probe: new(Probe)}
 		if m.Relay != "" {
-			// A large room's probes have such ticks, and so share their rasters with this one.
-			const shift = 10
-			ruler := newRuler(shift, clock.Instant(m.At), 0, 1, clock.Always)
-			*one.probe = Probe{Ruler: ruler, Core: ruler.Ticks(ruler.Span)}
+			*one.probe = RollCall(nil, clock.Instant(m.At), clock.Always)
 		}
 		if sofar != nil && i < len(sofar.Moments) && m.Limit > 0 && len(sofar.Moments[i].Sufferers) == m.Limit {
 			one.bar = sofar.Moments[i].Sufferers[m.Limit-1].Session

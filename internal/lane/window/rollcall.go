@@ -17,8 +17,8 @@ const (
 // RollCall returns a probe that judges nobody. It counts those who took in each of some senders at some time in a span, by whether
 // they have reported on its last instant. It reads only the reports that end in reads, and so may shorten the span.
 func RollCall(senders []string, span, reads clock.Span) Probe {
-	// A crowd's probes have such ticks, and so share their rasters with this one.
-	const finest = 10
+	// Most probes of the present have such ticks, and so share their rasters with this one.
+	const finest = 8
 	p := Probe{Ruler: newRuler(finest, span, 0, 1, reads.Widen(-Blur, -Reach)), Until: reads.To}
 	p.Core = p.Ruler.Ticks(span)
 	p.Roll = p.Core &^ (p.Core >> 1)
