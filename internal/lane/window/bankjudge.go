@@ -34,7 +34,7 @@ type bankJudge struct {
 	}
 	votes [voteKinds]seatSet
 	// wide is memory for what is widened, and words for what is tallied.
-	wide  [rulerTicks]signSet
+	wide  [2][rulerTicks]signSet
 	words [3][rulerTicks]seatSet
 }
 
@@ -254,25 +254,28 @@ func (b *bankJudge) classify(present seatSet) (judged, struck seatSet) {
 	for lead := b.Lead & b.whole; lead != 0; lead &= lead - 1 {
 		before |= b.signs[lead.First()].sharp & b.counted[lead.First()%rulerTicks]
 	}
-	hungry := b.hungry()
+	hungry := b.hungry(struck | grazed)
 	for class, seats := range [...]seatSet{grazed, struck &^ fromOpening, struck & fromOpening & before, struck & fromOpening &^ before} {
 		b.votes[int(Grazed)+class], b.votes[starvedVotes+int(Grazed)+class] = seats&^hungry, seats&hungry
 	}
 	return shown | struck, struck
 }
 
-// widened has, for each of the core's ticks, what is touched and heavy within the slack of it.
+// widened has, by tick, what is touched and heavy within the slack of it. Each pass reaches three times as far as the one before.
 func (b *bankJudge) widened() []signSet {
-	slack := min(b.Slack, rulerTicks)
-	for _, tick := range b.core {
-		var touched, heavy seatSet
-		for near := max(0, int(tick)-slack); near < min(len(b.signs), int(tick)+slack+1); near++ {
-			counted := b.counted[near%rulerTicks]
-			touched, heavy = touched|b.signs[near].touched&counted, heavy|b.signs[near].heavy&counted
-		}
-		b.wide[tick%rulerTicks] = signSet{touched: touched, heavy: heavy}
+	wide, spare := b.wide[0][:len(b.signs)], b.wide[1][:len(b.signs)]
+	for tick, counted := range b.counted[:len(wide)] {
+		wide[tick].touched, wide[tick].heavy = b.signs[tick].touched&counted, b.signs[tick].heavy&counted
 	}
-	return b.wide[:]
+	for reach, slack := 0, min(b.Slack, rulerTicks); reach < slack; wide, spare = spare, wide {
+		step := min(2*reach+1, slack-reach)
+		for tick := range wide {
+			before, after := &wide[max(0, tick-step)], &wide[min(len(wide)-1, tick+step)]
+			spare[tick].touched, spare[tick].heavy = before.touched|wide[tick].touched|after.touched, before.heavy|wide[tick].heavy|after.heavy
+		}
+		reach += step
+	}
+	return wide
 }
 
 // mostly returns those of some seats that have as many of the core's ticks as they need. They all have one.
@@ -284,13 +287,13 @@ func (b *bankJudge) mostly(byTick []seatSet, among seatSet) seatSet {
 	return among & (n.atLeast(b.Need) | n.doubledReaches(1, &b.saw.seen))
 }
 
-// hungry returns the seats that were missing packets for a quarter of the time in which they were hit.
-func (b *bankJudge) hungry() seatSet {
+// hungry returns those of some seats that were missing packets for a quarter of the time in which they were hit.
+func (b *bankJudge) hungry(among seatSet) seatSet {
 	hit, starved := b.words[0][:len(b.core)], b.words[1][:len(b.core)]
 	var ever, fed seatSet
 	for i, tick := range b.core {
 		c := &b.signs[tick]
-		touched := c.touched & b.counted[tick%rulerTicks]
+		touched := c.touched & b.counted[tick%rulerTicks] & among
 		hit[i], starved[i] = touched, touched&c.starved
 		ever, fed = ever|touched&c.starved, fed|touched&^c.starved
 	}
@@ -304,10 +307,14 @@ func (b *bankJudge) hungry() seatSet {
 func (b *bankJudge) noteLosses(judged, struck seatSet) {
 	lost := &b.lost
 	lost.compared, lost.affected = lost.compared|judged, lost.affected|struck
-	counted := b.counted[:len(b.signs)]
-	for tick := range counted {
-		lost.hit[tick] |= b.signs[tick].heavy & counted[tick] & judged
-		lost.onset[tick] |= b.signs[tick].sharp & counted[tick] & struck
+	signs := b.signs
+	counted, hit, onset := b.counted[:len(signs)], lost.hit[:len(signs)], lost.onset[:len(signs)]
+	for tick := range signs {
+		hit[tick] |= signs[tick].heavy & counted[tick] & judged
+	}
+	for tick := 0; tick < len(signs) && struck != 0; tick++ {
+		onset[tick] |= signs[tick].sharp & counted[tick] & struck
+		struck &^= onset[tick] // only the first matters
 	}
 }
 

@@ -60,7 +60,7 @@ func oddProbe(dice *rand.Rand) Probe {
 	p := Probe{Ruler: newRuler(uint8(9+dice.IntN(2)), clock.Span{From: from, To: from + 1000 + dice.Int64N(24_000)}, 3000, 3000, clock.Always)}
 	run := func(longest int) Ticks { return (1<<dice.IntN(longest+1) - 1) << dice.IntN(12) }
 	p.Until, p.Witnesses, p.Near = p.Ruler.Span.To+Reach, 200, "abc"[dice.IntN(3):][:1]
-	p.Core, p.Lead, p.Slack = run(64)&^run(3), run(4), dice.IntN(5)/3*dice.IntN(4)
+	p.Core, p.Lead, p.Slack = run(64)&^run(3), run(4), dice.IntN(5)/3*dice.IntN(1+dice.IntN(18))
 	p.Opening, p.Need = p.Core&^(p.Core<<dice.IntN(4)), dice.IntN(1+p.Core.Len())
 	if dice.IntN(4) == 0 {
 		p.Ruler = Ruler{clock.Span{From: epoch + 10_100, To: epoch + 40_000}, 10} // which is a page by itself
