@@ -66,6 +66,8 @@ type lineKey struct {
 	lanes, retired, kept int
 	// kind sets apart the rounds that go to other copies. A probe that left with a census would meet a copy that has no rasters.
 	kind roundKind
+	// tickets sets theirs apart from a jury's, which come eight at a time. A batch is answered only as a whole.
+	tickets bool
 	// barrier sets apart the rounds that need a shard's leader, as they may have to wait for an election.
 	barrier bool
 	// ticks sets apart the first rounds on a huge room.
@@ -110,7 +112,7 @@ func (b *batches) ask(ctx context.Context, r *round) (*heard, error) {
 		return nil, nil
 	}
 	needs := r.needs(r.request.Shards)
-	key := lineKey{room: r.request.ID, home: room.Home, lanes: room.Lanes, retired: room.Retired, kept: len(room.Kept), kind: r.request.kind()}
+	key := lineKey{room: r.request.ID, home: room.Home, lanes: room.Lanes, retired: room.Retired, kept: len(room.Kept), kind: r.request.kind(), tickets: isTicket(ctx)}
 	key.barrier = slices.ContainsFunc(needs, func(ref shardRef) bool { return ref.After == 0 })
 	key.ticks = huge(room) && r.request.Questions[0].Coverage != nil
 	joined, place := b.join(key, r, needs)

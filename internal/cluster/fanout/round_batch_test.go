@@ -122,6 +122,23 @@ func TestAKeynotesProbesNeverLeaveWithACensusForItsCopies(t *testing.T) {
 	})
 }
 
+func TestATicketWaitsForNoJurorsRound(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		b := echoing(time.Millisecond, new(atomic.Int32))
+		var jury sync.WaitGroup
+		for n := range 8 {
+			jury.Go(func() { _, _ = b.ask(t.Context(), numbered(n, 1)) })
+		}
+		synctest.Wait()
+		began := time.Now()
+		_, err := b.ask(OnDearRounds(t.Context(), func() {}), numbered(8, 1))
+		if took := time.Since(began); err != nil || took != time.Millisecond {
+			t.Errorf("a round of 1 ms took %v: %v", took, err)
+		}
+		jury.Wait()
+	})
+}
+
 func TestALoneTicketWaitsForNoBatch(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		b, began := echoing(time.Millisecond, new(atomic.Int32)), time.Now()
