@@ -5,7 +5,7 @@
 On 60,000, the way between HTTP and the lanes took a quarter of the nodes' CPU. Its limit is about 0.5 ms a call: HTTP, a poll of the logs, and a call to each other node for a round of probes.
 And a few slices of each storm had a p99 of about a second, while cores were idle on average.
 
-**The waits had one cause, and it is mended. The CPU is still eight times its limit.** Two designs that take the network out of a ticket were built, and both lost.
+**Most of those waits had one cause, and it is mended. The CPU is still eight times its limit.** Two designs that take the network out of a ticket were built, and both lost.
 
 The full storms here are single runs of seed 813, with the nodes on 8 cores of their own. The small ones have 20,000 viewers in lanes of 8,000, and ran in pairs, side by side.
 Their machine had three to six times more to run than it had cores, so only their CPU times mean much.
@@ -46,7 +46,8 @@ So the design that was meant to keep one set of rasters had been keeping three. 
 | the nodes' memory, in GiB | 8.2, 8.2 | 4.6, 5.2 |
 
 **The later runs also have cheaper counts and other rasters, so that gain is not this change's alone.** What is its own is that no slice has had such a jump in making windows since.
-With a node paused for 30 s, the p99 meanwhile was 309 ms, which is the callers' own wait before they try another. Its return did not show.
+In two more runs a node was paused for 30 s. The slice of that pause had a p99 of 317 and 309 ms, which is the callers' own wait before they try another. Its return did not show.
+The second of those also had a slice of 598 ms with all nodes well, in the host's flaps. No copy was cold then, one node filled rasters for 0.4 s, and I did not trace it.
 
 ## Each change
 
