@@ -1,0 +1,43 @@
+# A fault that flapped had two sides
+
+**Found by** an independent storm, in which 5 to 10% of the tickets on the host's faults were `inconclusive`, and by replays of the storm in which the host flaps. The last three causes were found by that storm on 60,000 in a cluster.
+
+**How it showed.** Sixty replays on 1,100 viewers had 226 `inconclusive` and 5 wrong among 22,112 decidable online first answers. Five storms had 135 of the 226, as one misread bout is in many tickets. Each wrong one blamed the host's relay.
+
+## Causes and fixes
+
+Most rules took the seconds before an episode for healthy, and the episode for one unbroken fault. With bouts of 2 to 4 s and lulls of 1 to 6 s, neither holds.
+
+| what the verdict said | the cause | the fix |
+| --- | --- | --- |
+| The relay "seems to have answered their checks", or it was blamed for that | The episode joined several outages, and the answers came in the lulls | If an outage has lulls, answers count only while nothing came |
+| The relay was blamed for the first of two outages | Answers on either side of it were joined into a working line. The episode was then cut before the report that books the loss | A line worked in an outage only if an answer lies inside it |
+| The relay was blamed, or the host's "own reports show trouble too" | The usual round trip was that of the bout before, so a queue of 700 ms was none | If round trips came down and rose again, the usual one is that of the lulls |
+| The same, for a light cap | A small count was set aside as stray, though the host's round trip had risen | It is stray only if the sender was not delayed either |
+| A viewer's queue was "their own", on a relay that delayed everybody | The sampled neighbours had been waiting already, and so seemed spared | Such a neighbour is no witness |
+| The host "was told of lost speech only" | The relay counts only what it could not repair, which looks like a listener's loss passed on | That is no doubt if viewers on several relays lost the speech, got the picture's packets late, and the relay served other senders |
+| The host's count was taken for a listener's | One clean witness was enough for that, and a crowd always has one | It takes one in a hundred |
+| The relay was blamed while the host's reports were seconds behind | A viewer's own loss began the episode early, so clean reports on its first seconds cleared the host. The check for that needed witnesses who were hit over 3 s later | The reports must reach 3 s past the witnesses' onset, and the sender counts as awaited until then |
+| The relay was blamed for a cap of 2.5 s | It lost too few packets to count over a long episode, and its queue was 120 ms | A sender whose round trip rose is a rival of a relay that only their count accuses |
+| A relay was blamed for a viewer's own outage of 24 s (`relay-viewers`) | The relay lost packets in bouts meanwhile, so all its viewers were hit. A sample shows that they never went dark, but crowds were spared that round | A crowd is sampled too if the outage borders on other trouble. The verdict is then `inconclusive` |
+
+The last row has the rule and the true side of the one wrong ticket in [an earlier run](../many-machines-5.md), whose reports were not kept. So that is probably its cause.
+
+**Tests.** `TestAFaultThatFlapsHasOneSide`, `TestFlapsBesideAViewersOwnTroubleConvictNoRelay` and the script `account-stops`.
+
+## Gains
+
+Each storm is played with no cluster, and each ticket is judged on what has been delivered one to two seconds after it is due. The counts are of decidable online first answers.
+
+@TABLE@
+
+Two draws of the simulator's other kinds, with 7,529 and 7,315 decidable tickets from seeds 5,100,000 and 5,300,000, were graded before and after the first six fixes and the ninth. No verdict's grade changed, and one false incident went.
+
+**Cost.** An outage takes one more pass over its samples. In a crowd, an outage that is one phase of an episode takes two more rounds if a relay is accused.
+A relay that loses part of one sender's packets on every way out, and also passes its listeners' loss on, now gets that uplink blamed.
+
+## What is left
+
+- Most of the rest are two faults in the same seconds: a viewer's own beside a shared one, or a speaker's uplink with their own relay.
+- The witnesses' onset came out 3 s early in one ticket whose episode the viewer's own loss had begun. I did not trace why.
+- **A bad uplink beside other flaky rooms** [stays `inconclusive`](rules-fixes-tested.md#what-is-left). My guess was that a relay's bouts spread evenly over its rooms, and lines' do not. But a relay that drops its senders in turn hits 50 to 100% of the rooms that chance would, and flaky uplinks have the same range. So no bar sets them apart.
