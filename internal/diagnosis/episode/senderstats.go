@@ -66,7 +66,7 @@ type SenderStats struct {
 	Strained, StrainedLately bool
 	// AnsweredPromptly says that several of its round trips were measured in the episode, and that none had risen.
 	AnsweredPromptly bool
-	// Waited says that one was well above the session's shortest, whatever the seconds before had.
+	// Waited says that one was well above the session's shortest. If it lost packets, those just before count too, as a brief cap may meet no check.
 	Waited bool
 	// PictureUntouched says that a picture of many packets lost none, and was neither sent again nor cut back.
 	PictureUntouched bool
@@ -151,7 +151,6 @@ func (s *Sender) readStats(span clock.Span, blur int64, outage, cut, older bool)
 	// A queue that is older than the episode is in the usual round trip too.
 	way := Link{UsualRTT: breaks.leastRTT, RTT: t.RTT}
 	t.AnsweredPromptly = t.RTT > 0 && t.RTT < longRTTMs && !way.Delayed() && answersWithin(a, span.Widen(-blur, -blur)) > 1
-	t.Waited = way.Delayed()
 	t.PictureUntouched = p.pictureUntouched()
 	tracks := make([]string, 0, mostSentTracks)
 	for _, r := range p.during {
@@ -166,6 +165,7 @@ func (s *Sender) readStats(span clock.Span, blur int64, outage, cut, older bool)
 			}
 		}
 	}
+	t.Waited = way.Delayed() || t.LosingUntil != 0 && raised(breaks.leastRTT, t.UsualRTT)
 	return t
 }
 

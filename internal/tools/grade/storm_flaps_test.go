@@ -22,16 +22,18 @@ func TestAFaultThatFlapsHasOneSide(t *testing.T) {
 		seats, viewer     int
 		from, to, askedAt int64
 		culprit           string
+		mayDoubt          bool
 	}{
-		{"the host's checks are answered between two outages", 9025, 60, 68, 93_776, 107_430, 143_000, "u-1"},
-		{"they are answered at nearly their usual pace", 9018, 60, 696, -120_000, 180_000, 51_000, "u-1"},
-		{"they are answered just before and after a short outage", 9022, 60, 389, -472, 15_233, 80_000, "u-1"},
-		{"the host's usual round trip is that of an earlier bout", 9013, 60, 591, 65_183, 77_816, 119_000, "u-1"},
-		{"a cap delays the host a little, and they count few losses", 9004, 60, 286, 132_702, 140_780, 205_000, "u-1"},
-		{"the relay repairs the host's picture, and counts only the speech as lost", 9007, 60, 237, 34_341, 51_009, 58_000, "u-1"},
-		{"one witness in a thousand seems spared of that", 9007, viewers, 294, -120_000, 180_000, 55_000, "u-1"},
-		{"the others on a relay were waiting already when the viewer came back", 9007, 300, 982, 8922, 188_922, 191_000, "sin-10000-9"},
-		{"their usual round trip is that of the relay's earlier bout", 9044, 300, 105, 99_528, 219_528, 221_000, "sin-10000-6"},
+		{"the host's checks are answered between two outages", 9025, 60, 68, 93_776, 107_430, 143_000, "u-1", false},
+		{"they are answered at nearly their usual pace", 9018, 60, 696, -120_000, 180_000, 51_000, "u-1", false},
+		{"they are answered just before and after a short outage", 9022, 60, 389, -472, 15_233, 80_000, "u-1", false},
+		{"the host's usual round trip is that of an earlier bout", 9013, 60, 591, 65_183, 77_816, 119_000, "u-1", false},
+		{"a cap delays the host a little, and they count few losses", 9004, 60, 286, 132_702, 140_780, 205_000, "u-1", false},
+		{"no check falls in a cap, and the bout before has the usual loss", 9502, 60, 657, 106_552, 117_065, 130_000, "u-1", true},
+		{"the relay repairs the host's picture, and counts only the speech as lost", 9007, 60, 237, 34_341, 51_009, 58_000, "u-1", false},
+		{"one witness in a thousand seems spared of that", 9007, viewers, 294, -120_000, 180_000, 55_000, "u-1", false},
+		{"the others on a relay were waiting already when the viewer came back", 9007, 300, 982, 8922, 188_922, 191_000, "sin-10000-9", false},
+		{"their usual round trip is that of the relay's earlier bout", 9044, 300, 105, 99_528, 219_528, 221_000, "sin-10000-6", false},
 	} {
 		t.Run(c.situation, func(t *testing.T) {
 			t.Parallel()
@@ -53,7 +55,7 @@ func TestAFaultThatFlapsHasOneSide(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if v.Culprit != c.culprit {
+			if v.Culprit != c.culprit && (!c.mayDoubt || v.Side != verdict.Inconclusive) {
 				t.Errorf("[%s] %s The culprit is %s", v.Branch, v.Sentence, c.culprit)
 			}
 		})
