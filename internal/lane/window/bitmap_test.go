@@ -13,7 +13,7 @@ import (
 	"example.com/freezeframe/report"
 )
 
-// crowdsEntries is a crowd that fills blocks, in the order of arrival. Its tracks lose little, much or all, fall silent
+// crowdsEntries is a crowd that fills banks, in the order of arrival. Its tracks lose little, much or all, fall silent
 // and stall, each in spells of its own. Some sessions move, hide the tab, pause a track, or are placed vaguely.
 func crowdsEntries(dice *rand.Rand) (entries []entry) {
 	var arrivals []int64
@@ -60,7 +60,7 @@ func oddProbe(dice *rand.Rand) Probe {
 	p := Probe{Ruler: newRuler(uint8(9+dice.IntN(2)), clock.Span{From: from, To: from + 1000 + dice.Int64N(24_000)}, 3000, 3000, clock.Always)}
 	run := func(longest int) Ticks { return (1<<dice.IntN(longest+1) - 1) << dice.IntN(12) }
 	p.Until, p.Witnesses, p.Near = p.Ruler.Span.To+Reach, 200, "abc"[dice.IntN(3):][:1]
-	p.Core, p.Lead, p.Slack = run(64)&^run(3), run(4), dice.IntN(5)/3*dice.IntN(4)
+	p.Core, p.Lead, p.Slack = run(64)&^run(3), run(4), dice.IntN(5)/3*dice.IntN(1+dice.IntN(18))
 	p.Opening, p.Need = p.Core&^(p.Core<<dice.IntN(4)), dice.IntN(1+p.Core.Len())
 	if dice.IntN(4) == 0 {
 		p.Ruler = Ruler{clock.Span{From: epoch + 10_100, To: epoch + 40_000}, 10} // which is a page by itself
@@ -81,7 +81,7 @@ func oddProbe(dice *rand.Rand) Probe {
 	return p
 }
 
-func TestBlocksAreJudgedAsTheirSessionsWouldBeAlone(t *testing.T) {
+func TestBanksAreJudgedAsTheirSessionsWouldBeAlone(t *testing.T) {
 	met, tangled, vacated := map[int]bool{}, 0, 0
 	for seed := range uint64(8) {
 		dice, cache := rand.New(rand.NewPCG(seed, 13)), NewScanCache(64<<20)
@@ -100,15 +100,15 @@ func TestBlocksAreJudgedAsTheirSessionsWouldBeAlone(t *testing.T) {
 						t.Fatalf("seed %d, for %+v (-plain +%s):\n%s", seed, p, way, cmp.Diff(want, got, equalAnswers))
 					}
 				}
-				if x != nil && len(x.sheet.blocks) > 2 {
+				if x != nil && len(x.bitmap.banks) > 2 {
 					noteCounters(met, want)
-					tangled, vacated = tangled+min(1, len(x.tangles)), vacated+min(1, x.sheet.vacated)
+					tangled, vacated = tangled+min(1, len(x.tangles)), vacated+min(1, x.bitmap.vacated)
 				}
 			}
 		}
 	}
 	if len(met) != len(counters{}) || min(tangled, vacated) < 100 {
-		t.Errorf("sheets met the counters %v. %d had tangled rows, and %d vacated seats", met, tangled, vacated)
+		t.Errorf("bitmaps met the counters %v. %d had tangled rows, and %d vacated seats", met, tangled, vacated)
 	}
 }
 
@@ -132,7 +132,7 @@ func TestTalliesCountAndCompare(t *testing.T) {
 	all := tallyOf(sets[:])
 	for length := range len(sets) + 1 {
 		n := tallyOf(sets[:length])
-		for seat := range blockSeats {
+		for seat := range bankSeats {
 			count := min(length, seat+1)
 			for least := -1; least <= rulerTicks+2; least++ {
 				if got := n.atLeast(least)>>seat&1 != 0; got != (count >= least) {
