@@ -17,8 +17,11 @@ The builds therefore ran at once on one core, and smaller gains are shares of on
 | | the tape's CPU | | no gain that could be told from the noise |
 | Both together | ms a call on the tape, in two sittings | 2.98 and 2.72 | 2.80 and 2.54 |
 | Viewers whom an observation reads do not join the senders that each first round brings | people in a first round, once a ticket had read them | 8 | 4 |
-| A crowd's relay is surveyed only if it has more trouble than the room's other relays | @SURVEY@ |
-| The median of a full baseline takes no sort | @MEDIAN@ |
+| A crowd's relay is surveyed only if it has more trouble than the room's other relays | CPU-seconds of a storm on 60,000 in a cluster, one run each: in surveys | 4.0 | 0.8 |
+| | and in the shards' votes | 7.9 | 4.2 |
+| The median of a full baseline takes no sort | CPU-seconds in medians, in the same runs | 2.8 | 0.6 |
+
+In the cluster, the three parts above went from 141 to 112 CPU-seconds for 28,000 calls, or from 5.0 to 4.0 ms a call. Those are single runs, between which other work landed too.
 
 The first three changes kept every byte of the tape's verdicts. Rows that are read from a block now share their memory too, which I did not time by itself.
 

@@ -1,6 +1,6 @@
 # A fault that flapped had two sides
 
-**Found by** an independent storm, in which 5 to 10% of the tickets on the host's faults were `inconclusive`, and by replays of the storm in which the host flaps. The last three causes were found by that storm on 60,000 in a cluster.
+**Found by** an independent storm, in which 5 to 10% of the tickets on the host's faults were `inconclusive`, and by replays of the storm in which the host flaps. The last four causes were found by that storm on 60,000 in a cluster.
 
 **How it showed.** Sixty replays on 1,100 viewers had 226 `inconclusive` and 5 wrong among 22,112 decidable online first answers. Five storms had 135 of the 226, as one misread bout is in many tickets. Each wrong one blamed the host's relay.
 
@@ -18,10 +18,11 @@ Most rules took the seconds before an episode for healthy, and the episode for o
 | The host "was told of lost speech only" | The relay counts only what it could not repair, which looks like a listener's loss passed on | That is no doubt if viewers on several relays lost the speech, got the picture's packets late, and the relay served other senders |
 | The host's count was taken for a listener's | One clean witness was enough for that, and a crowd always has one | It takes one in a hundred |
 | The relay was blamed while the host's reports were seconds behind | A viewer's own loss began the episode early, so clean reports on its first seconds cleared the host. The check for that needed witnesses who were hit over 3 s later | The reports must reach 3 s past the witnesses' onset, and the sender counts as awaited until then |
-| The relay was blamed for a cap of 2.5 s | It lost too few packets to count over a long episode, and its queue was 120 ms | A sender whose round trip rose is a rival of a relay that only their count accuses |
+| The relay was blamed for a cap of 2.5 s | It lost too few packets to count over a long episode, and its queue was 120 ms, or met no check | A sender whose round trip rose, then or just before a loss, is a rival of a relay that only their count accuses |
 | A relay was blamed for a viewer's own outage of 24 s (`relay-viewers`) | The relay lost packets in bouts meanwhile, so all its viewers were hit. A sample shows that they never went dark, but crowds were spared that round | A crowd is sampled too if the outage borders on other trouble. The verdict is then `inconclusive` |
+| The same for a viewer's own cap | One report without a picture made it an outage, in which a long round trip is no queue | It is none while speech goes on coming. The verdict is then `inconclusive` |
 
-The last row has the rule and the true side of the one wrong ticket in [an earlier run](../many-machines-5.md), whose reports were not kept. So that is probably its cause.
+The last two rows have the rule and the true side of the one wrong ticket in [an earlier run](../many-machines-5.md), which I did not replay. So one of them is probably its cause.
 
 **Tests.** `TestAFaultThatFlapsHasOneSide`, `TestFlapsBesideAViewersOwnTroubleConvictNoRelay` and the script `account-stops`.
 
@@ -29,9 +30,16 @@ The last row has the rule and the true side of the one wrong ticket in [an earli
 
 Each storm is played with no cluster, and each ticket is judged on what has been delivered one to two seconds after it is due. The counts are of decidable online first answers.
 
-@TABLE@
+| storms on 1,100 | right | `inconclusive` | wrong |
+| --- | --- | --- | --- |
+| 60 from seed 9000, tuned on, with the first six fixes | 21,881 to 22,071 | 226 to 39 | 5 to 2, which the third fix mended once it was reworked |
+| 30 from seed 14,800,100, held out | 9,485 to 9,565 | 209 to 130 | none |
+| 12 from seed 9500, with clocks that step or tabs in the background | 4,324 to 4,466 | 158 to 18 | 3 to 1, which is now `inconclusive` |
+| 30 from seed 14,800,000, held out, whose clients gather their reports; after only | 11,004 | 34 | none |
 
-Two draws of the simulator's other kinds, with 7,529 and 7,315 decidable tickets from seeds 5,100,000 and 5,300,000, were graded before and after the first six fixes and the ninth. No verdict's grade changed, and one false incident went.
+The later builds also had a crowd's probes on a lattice. So the held-out storms have 99.2% right at once in all. Of the second row's 130, 116 are in one storm, in which a speaker's uplink and their own relay are both out, 1.5 s apart.
+
+The simulator's other kinds were graded before and after all the fixes, on 7,778 decidable tickets from seed 5,400,000, and no grade changed. Two earlier draws of that size had the same result for most of the fixes, and lost one false incident.
 
 **Cost.** An outage takes one more pass over its samples. In a crowd, an outage that is one phase of an episode takes two more rounds if a relay is accused.
 A relay that loses part of one sender's packets on every way out, and also passes its listeners' loss on, now gets that uplink blamed.

@@ -3,6 +3,7 @@ package rules
 import (
 	"example.com/freezeframe/internal/diagnosis/episode"
 	"example.com/freezeframe/internal/lane/window"
+	"example.com/freezeframe/report"
 )
 
 // The marks that take more than a line to read from the reports. suspects.go says whose each is.
@@ -248,7 +249,9 @@ func queueIsTheViewers(f *facts) bool {
 		return blamedRelayLooksHealthy(f) || earlier && !viewersRelayFailedMeanwhile(f) ||
 			senderUndelayed(f) && (lone || blamesSendersRelay(f) && senderLostPackets(f) && fewHit(f))
 	}
-	return earlier || restsOnOwnStream(f) || senderOnSameRelay(f) && senderUndelayed(f) && fewHit(f) || !f.Outage && viewersPeersUndelayed(f)
+	// Behind a cap the picture can stop for a report, which is no outage while speech goes on coming.
+	keptComing := !f.Outage || f.LossFirst && f.Speech && !f.Dark[report.Audio] && !nearlyAllLost(f)
+	return earlier || restsOnOwnStream(f) || senderOnSameRelay(f) && senderUndelayed(f) && fewHit(f) || keptComing && viewersPeersUndelayed(f)
 }
 
 // viewerFaredApartFromPeers: the viewer's trouble differs from that of the others who were hit, in its kind or in its time.

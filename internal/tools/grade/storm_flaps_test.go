@@ -62,35 +62,39 @@ func TestAFaultThatFlapsHasOneSide(t *testing.T) {
 	}
 }
 
-// These are tickets of a storm on 60,000, of whom the first seats are enough.
+// These are tickets of two storms on 60,000, of whom the first seats are enough.
 func TestFlapsBesideAViewersOwnTroubleConvictNoRelay(t *testing.T) {
 	skipIfShort(t)
 	t.Parallel()
-	const start, viewers = 1_799_620_301_000, 60_000
-	m, err := mix.New(mix.Config{
-		Seed: 813, Seats: viewers, Keynote: viewers, Prefix: "620181", Start: start - 120_000, Length: 362 * time.Second, Ramp: 100 * time.Second,
-		KeynoteStart: start - 420_000, Storm: world.Span{From: start, To: start + 240_000}, HostFlaps: true,
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
+	const first, later, viewers = 1_799_620_301_000, 1_799_621_626_000, 60_000
 	for _, c := range []struct {
 		situation         string
+		start             int64
 		seats, viewer     int
 		from, to, askedAt int64
 		fair              verdict.Side
 		mayDoubt          bool
 	}{
-		{"a brief cap delays the host, who loses few packets", 60, 52_309, 156_460, 170_260, 167_500, verdict.Sender, true},
-		{"the host's round trip comes down only once the next bout has begun", 60, 61_298, 173_199, 191_928, 217_000, verdict.Sender, false},
-		{"a viewer in a crowd is cut off while their relay loses packets in bouts", 1100, 26_262, 115_422, 144_418, 234_000, verdict.Viewer, true},
+		{"a brief cap delays the host, who loses few packets", first, 60, 52_309, 156_460, 170_260, 167_500, verdict.Sender, true},
+		{"the host's round trip comes down only once the next bout has begun", first, 60, 61_298, 173_199, 191_928, 217_000, verdict.Sender, false},
+		{"a viewer in a crowd is cut off while their relay loses packets in bouts", first, 1100, 26_262, 115_422, 144_418, 234_000, verdict.Viewer, true},
+		{"a viewer's own cap begins in their relay's last bout, and stops a picture", later, 1100, 19_455, 122_822, 214_057, 215_000, verdict.Viewer, true},
 	} {
 		t.Run(c.situation, func(t *testing.T) {
-			r := replayOfSeats(m, c.seats, (c.viewer-1)%viewers)
-			if err := r.until(start + c.askedAt); err != nil {
+			t.Parallel()
+			ramp := c.start - 120_000
+			m, err := mix.New(mix.Config{
+				Seed: 813, Seats: viewers, Keynote: viewers, Prefix: strconv.FormatInt(ramp/1000%1_000_000, 10), Start: ramp, Length: 362 * time.Second,
+				Ramp: 100 * time.Second, KeynoteStart: ramp - 300_000, Storm: world.Span{From: c.start, To: c.start + 240_000}, HostFlaps: true,
+			})
+			if err != nil {
 				t.Fatal(err)
 			}
-			v, err := r.judge(t.Context(), truth.Ticket{Room: m.Room(0).ID, Participant: "u-" + strconv.Itoa(c.viewer), From: start + c.from, To: start + c.to})
+			r := replayOfSeats(m, c.seats, (c.viewer-1)%viewers)
+			if err := r.until(c.start + c.askedAt); err != nil {
+				t.Fatal(err)
+			}
+			v, err := r.judge(t.Context(), truth.Ticket{Room: m.Room(0).ID, Participant: "u-" + strconv.Itoa(c.viewer), From: c.start + c.from, To: c.start + c.to})
 			if err != nil {
 				t.Fatal(err)
 			}
