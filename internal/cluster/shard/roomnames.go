@@ -20,6 +20,9 @@ import (
 // spareLanes is how many lanes an index may have beside those that a search wants. With more it starts afresh.
 const spareLanes = 256
 
+// fewSessions are read too quickly to delay Apply. A search that gave way for them would keep all the room's other searches from its index.
+const fewSessions = 64
+
 type roomNames struct {
 	mu    sync.RWMutex
 	names name.Index
@@ -161,7 +164,8 @@ func (f *nameSearch) update(index *roomNames, numbers []int) error {
 	index.mu.Lock()
 	defer index.mu.Unlock()
 	for _, number := range index.behind(behind) {
-		if err := f.visit(number, func(lane scan.Lane) { index.add(number, lane) }); err != nil {
+		_, onlyNewcomers := index.indexed[number]
+		if err := f.visit(number, onlyNewcomers, func(lane scan.Lane) { index.add(number, lane) }); err != nil {
 			return err
 		}
 	}
@@ -181,15 +185,15 @@ func (f *nameSearch) search(index *roomNames, numbers []int, q *scan.Question, a
 	}
 	slots := make([][]uint32, len(fitting))
 	for _, number := range numbers {
-		hasID, hasName := slices.Contains(withID, number), false
+		hasID, named := slices.Contains(withID, number), 0
 		for i := range fitting {
 			slots[i] = index.appendSlots(slots[i][:0], fitting[i].Entries, number)
-			hasName = hasName || len(slots[i]) > 0
+			named += len(slots[i])
 		}
-		if !hasID && !hasName {
+		if !hasID && named == 0 {
 			continue
 		}
-		err := f.visit(number, func(lane scan.Lane) {
+		err := f.visit(number, named <= fewSessions, func(lane scan.Lane) {
 			if hasID {
 				search.AddByID(lane)
 			}
@@ -218,10 +222,12 @@ func (n *roomNames) appendSlots(slots, entries []uint32, number int) []uint32 {
 	return slots
 }
 
-// visit reads a whole lane under its lock, or notes that it cannot.
-func (f *nameSearch) visit(number int, read func(scan.Lane)) error {
+// visit reads a whole lane under its lock, or notes that it cannot. A brief visit does not give way to Apply.
+func (f *nameSearch) visit(number int, brief bool, read func(scan.Lane)) error {
 	h, err := f.byName(f.room.Lane(f.id, number))
-	if h != nil {
+	if h != nil && brief {
+		err = f.glanceAt(h)
+	} else if h != nil {
 		err = f.readWhole(h)
 	}
 	if h == nil && err == nil || errors.Is(err, ErrNoLane) {

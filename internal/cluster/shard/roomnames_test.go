@@ -10,8 +10,10 @@ import (
 
 	"example.com/freezeframe/internal/cluster/placement"
 	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/lane/scan"
 	"example.com/freezeframe/internal/lib/apierr"
 	"example.com/freezeframe/internal/query"
+	"example.com/freezeframe/internal/query/ticketparse"
 	"example.com/freezeframe/report"
 )
 
@@ -104,6 +106,34 @@ func TestAnErasedNameLeavesTheIndexOfNames(t *testing.T) {
 	if got, refused := s.whom(t, "Zoe Kowal"); got != "u-2" || !s.shardOf(keynote, 1).IndexesPart("zoe") {
 		t.Errorf("the name beside it gives %q, %v", got, refused)
 	}
+}
+
+func TestASearchForAFewPeopleDoesNotGiveWayToApply(t *testing.T) {
+	s := newSeries(t, time.Hour)
+	join := func(i int, name string) {
+		s.register(keynote, report.Session{ID: fmt.Sprint("s-", i), Participant: fmt.Sprint("u-", i), Name: name})
+	}
+	search := func() int {
+		_, answer, err := s.shardOf(keynote, 1).LanesFor(keynote, must(s.room(keynote)), 1, &scan.Question{Find: ticketparse.Mention{{Typed: "u-3"}}})
+		if err != nil {
+			t.Error(err)
+		}
+		return len(answer.Found)
+	}
+	for i, name := range []string{"Tom Lee", "Li Jones", "Zoë Kowal"} {
+		join(i, name)
+	}
+	search()
+	join(3, "Anna Kowalska")
+	release := s.shardOf(keynote, 1).StallThoseWhoGiveWay(must(s.room(keynote)).Lane(keynote, 1))
+	stalled := time.AfterFunc(time.Minute, release)
+	if found := search(); found != 1 {
+		t.Errorf("it found %d newcomers", found)
+	}
+	if !stalled.Stop() {
+		t.Fatal("the search gave way")
+	}
+	release()
 }
 
 // BenchmarkNames times whole free-text tickets that are asked back, on a name that thousands, two or none bear. Common names are as in a
