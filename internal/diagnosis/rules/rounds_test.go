@@ -1,6 +1,7 @@
 package rules_test
 
 import (
+	"fmt"
 	"testing"
 
 	"example.com/freezeframe/internal/diagnosis/rules"
@@ -68,5 +69,24 @@ func TestACrowdsTicketOnAFreshFaultTakesNoFurtherRound(t *testing.T) {
 		if got.Blame != want.Blame || got.Culprit != "host" || crowd.rounds != 3 || small.rounds <= 3 {
 			t.Errorf("%s: %q in %d rounds, and outside a crowd %q in %d", name, got.Sentence, crowd.rounds, want.Sentence, small.rounds)
 		}
+	}
+}
+
+// See journal/bugs/blip-filled-coarse-ticks.md.
+func TestInACrowdARelaysBlipDoesNotExplainAViewersOwnOutage(t *testing.T) {
+	for from := 20; from < 24; from++ {
+		events := fmt.Sprintf("%d..%d downlink v1\n%d.5..%d.5 relay a loss=40", from, from+5, from+1, from+2)
+		room := newRoom(t, parseScene(t, "host relay=b sends=mic,cam\nv1..12 relay=a\nv13..16 relay=b\n"+events).play(), nil)
+		if got := must(rules.Judge(room, "v1", wholeSpan, rules.Options{Audience: 60_000}))(t); got.Culprit != "v1" {
+			t.Errorf("from %d s: %s", from, got.Sentence)
+		}
+	}
+}
+
+func TestInACrowdWhatMayBeASwitchDoesNotHideASureLoss(t *testing.T) {
+	accounts := parseScene(t, twoSenders+"v1..12 relay=a\n8..13 downlink v1\n30..45 uplink host\n25..90 missing host\n42..90 missing sam v1..12").play()
+	want := must(rules.Judge(newRoom(t, accounts, nil), "v1", wholeSpan, rules.Options{}))(t)
+	if got := must(rules.Judge(newRoom(t, accounts, nil), "v1", wholeSpan, rules.Options{Audience: 60_000}))(t); got.Blame != want.Blame || got.Culprit != "v1" {
+		t.Errorf("%q, and outside a crowd %q", got.Sentence, want.Sentence)
 	}
 }
