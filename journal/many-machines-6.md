@@ -77,3 +77,4 @@ A first try of the first run was lost, as I gave its start time too late for the
 ## Does the release's code hold on a new seed, and do its finals equal `diagnose`?
 
 The runs above had one seed, which the work had been watching, and compared no digests. The cluster is of the same kind, on other machines. Release 5.0.0 plays a new seed first, and then the new code does, with the check of digests. A last run cuts a machine's power.
+If the new code refuses calls with no fault, that run gives way to one of `39010ebd`, to tell the machines from the changes since.
