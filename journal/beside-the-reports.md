@@ -143,7 +143,7 @@ So the totals fell by more than half beyond the yardstick, and the seals by hard
 
 ## What stands in the way
 
-- **The monitor's node** is about a core busier than the others from the host's first fault on, mostly for the juries on the keynote, and has most of the tickets' queues. Nothing was done about that.
+- **The monitor's node** was about a core busier than the others. [It has an entry of its own](the-monitors-node.md).
 - **The coder** takes about a core at the peak, and only a format that asks fewer questions would take less.
 - **Votes in memory** are added up afresh for every gathering, at some 350 ns a page. A page that noted its last change would let a gathering skip most of the older ones, at the price of one more line of memory for each vote.
 - **Each newly accused relay** makes its owner gather two minutes of pooled totals again, as the kept pages do not have it apart.
