@@ -66,9 +66,10 @@ Three small changes gained nothing that the replay could measure: summing the wi
 | the replay's heap, seeds 811 and 7501, in MB. The cache's limit is unchanged, so fewer rasters fit | 286, 421 | 458, 534 |
 | a lone probe on 8, 30, 250 and 2,000 viewers in a fault, in µs | 31, 38, 281, 1,014 | 32, 47, 292, 1,675 |
 | a new count on 670 relays, shared and private, in µs | 1,134, 844 | 714, 1,318 |
+| a first ticket on rooms of under 10, of 10 to 49 and of 50 to 127, in ms, two runs each | 3.5, 3.4; 5.2, 5.6; 11.0, 11.8 | 3.3, 4.0; 5.1, 5.3; 11.2, 11.1 |
 | a gallery's ticket on one and five minutes, in ms | 77, 181 | 72, 196 |
 
-The product has 700 more lines, and the judge's rule is now written twice. In one pair of runs, first tickets on small rooms took 2 to 8 ms more, with others' changes between the builds. The lone probes do not explain that, and it was not repeated.
+The product has 700 more lines, and the judge's rule is now written twice.
 
 ## Wrong guesses
 
@@ -79,7 +80,7 @@ The product has 700 more lines, and the judge's rule is now written twice. In on
 ## Tests
 
 Scans and rasters are held to the plain answer as before. One new test has a crowd that fills banks, and probes with any ticks. Another has reports wait, move, swap and run long between any two probes.
-I broke the new code in ten ways. The older tests missed six, and the new ones catch those.
+I broke the new code in ten ways. At first the tests missed six, and now they catch all.
 
 ## What stands in the way
 
