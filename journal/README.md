@@ -90,8 +90,8 @@ Their figures cannot be measured again on the very same code.
 - [packed-runs](packed-runs.md): A session is touched once for a whole run of its reports.
 - [cost-of-a-report](cost-of-a-report.md): What saving costs the nodes at the peak, and the attempt to halve it.
 - [what-a-room-costs](what-a-room-costs.md): The fixed cost of a room, measured on calls of two or three.
-- [limit-of-apply](limit-of-apply.md): How far Apply is from its limit.
-- [beside-the-reports](beside-the-reports.md): What the nodes do at the peak beside applying and answering.
+- [limit-of-apply](limit-of-apply.md): Applying a report takes four to five times its limit, and why no small change closes that.
+- [beside-the-reports](beside-the-reports.md): Seals, controls, totals and memory at the peak: longer stretches, coding that is spread, and why there is no profile for the compiler. *Partly open.*
 
 ## Rooms and sessions
 
@@ -111,8 +111,8 @@ Their figures cannot be measured again on the very same code.
 - [polls](polls.md): Tickets that ask the same question share one count. *Partly superseded by [rasters](rasters.md).*
 - [rasters](rasters.md): Rasters make a probe cheap when no other ticket shares it. *Partly superseded by [totals-by-story](totals-by-story.md).*
 - [totals-by-story](totals-by-story.md): A lane adds up groups of like sessions, and not each member. *Partly superseded by [kept-counts](kept-counts.md).*
-- [kept-counts](kept-counts.md): A raster outlives seals and keeps its counts, since a storm asks few distinct probes.
-- [fewer-rasters](fewer-rasters.md): One raster serves all of a page's probes, and is filled outside the lane's lock.
+- [kept-counts](kept-counts.md): A raster outlives seals and keeps its counts, since a storm asks few distinct probes. *Partly superseded by [counts-from-a-bitmap](counts-from-a-bitmap.md).*
+- [fewer-rasters](fewer-rasters.md): One raster serves all of a page's probes, and is filled outside the lane's lock. *Partly superseded by [counts-from-a-bitmap](counts-from-a-bitmap.md).*
 - [reads-without-a-leader](reads-without-a-leader.md): A ticket reads from any two copies, without the leader.
 - [owners-of-votes](owners-of-votes.md): A ticket asks the owner of a relay's votes, and not every shard.
 - [kept-totals](kept-totals.md): What the totals of all relays and the searches for cohorts cost at the peak: pools, digests, and work that fed an overload. *Partly open.*
@@ -129,6 +129,10 @@ Their figures cannot be measured again on the very same code.
 - [holding-tickets](holding-tickets.md): A ticket is held until its verdict changes, or briefly for its person's gathered reports.
 - [reading-recordings](reading-recordings.md): How `diagnose` reads a large recording quickly.
 - [quick-equals-exact](quick-equals-exact.md): Quick answers that equal the exact ones.
+- [counts-from-a-bitmap](counts-from-a-bitmap.md): A count judges 64 sessions at once, and a raster reads a session again only when its reports move.
+- [judging-in-a-storm](judging-in-a-storm.md): A fifth off the CPU of judging, a survey that crowds did not need, and why there is no factor. *Partly open.*
+- [probes-on-a-lattice](probes-on-a-lattice.md): Shared probes on a lattice blamed innocent relays, and counts are now too cheap for them to pay.
+- [where-tickets-are-heard](where-tickets-are-heard.md): Two designs with no network in a ticket lost, and the slowest seconds came from cold copies.
 
 ## Reading a ticket's text
 
@@ -150,6 +154,7 @@ Their figures cannot be measured again on the very same code.
 - [one-reader](one-reader.md): Pages are sums of people's own verdicts. *Partly open.*
 - [chronic-incidents](chronic-incidents.md): A chronic fault is one incident.
 - [exact-lists](exact-lists.md): A list of people is exact.
+- [the-monitors-node](the-monitors-node.md): Why one node was a core busier at the peak: small rooms' overdue cases, and not the keynote. *Partly open.*
 
 ## Clients
 
@@ -205,7 +210,7 @@ Their figures cannot be measured again on the very same code.
 - [session-tombstones](session-tombstones.md): An erasure remembers the sessions that it covered, and not only its time.
 - [erased-data-returns](erased-data-returns.md): Four ways in which erased data returned were closed one by one, and why no ledger was built. *Partly open.*
 - [erasures-in-steps](erasures-in-steps.md): Erasures in steps.
-- [sifting-by-the-slot](sifting-by-the-slot.md): Sifting an erased meeting by the slot.
+- [sifting-by-the-slot](sifting-by-the-slot.md): A repeated erasure leaves the earlier meeting's slots vacant, where a later one has joined its lanes.
 
 ## Deployment and upgrades
 
@@ -251,4 +256,4 @@ Their figures cannot be measured again on the very same code.
 - [digests-in-a-large-room](digests-in-a-large-room.md): The cluster's digests were compared with those of `diagnose` in a room of over 100,000.
 - [real-storm](real-storm.md): The benchmark's real storm, with viewers who all differ and callers who poll.
 - [where-the-time-goes](where-the-time-goes.md): The main job's time beside the hardware's limit, and what stands in the way. *Partly open.*
-- [many-machines-6](many-machines-6.md): The runs of 6.0.0 on many machines.
+- [many-machines-6](many-machines-6.md): The harder storm among 1.5 million, before and after the work on speed, and why 5.0.0 was no regression there.

@@ -81,6 +81,8 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [Faults that met in one room blamed the wrong party](one-stream-settled-a-doubt.md).
 - [The lesser of two faults was named](second-fault-had-no-phase.md).
 - [One fault inside another got a healthy relay blamed, or left a failed one in doubt](one-fault-inside-another.md).
+- [A relay's blip was blamed for a viewer's own outage](blip-filled-coarse-ticks.md).
+- [A fault that flapped had two sides](faults-that-flap.md).
 
 ### A provider and a relay were confused
 
@@ -560,6 +562,8 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [The overload trial failed six scenarios on 4.0.0](overload-trial-4.0.0.md). *Open.*
 - [A full gateway failed `/livez`](livez-when-full.md).
 - [A flood of tickets starved the log that stores their finals](ticket-flood-collapses.md).
+- [Tickets gave way to an Apply that was not running](gave-way-to-a-waiting-apply.md).
+- [The monitor's node judged every case](monitor-judged-everything.md).
 
 ## Erasures after a restore
 - [A restore deleted the later meeting of a room that a false vouch had revived](restore-erases-later-meeting.md).
