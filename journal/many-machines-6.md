@@ -52,7 +52,7 @@ The others are the known case of a viewer's own downlink beside a relay's fault.
 
 Both changes show only beside 1.5 million reports a second. The seed and the machines are the same. If nothing is refused, one more run has callers that hedge, and one server's power is cut for good at 120 s, just before the host's faults.
 
-### Next to nothing is refused, and the p99 is still too long
+### On fast hosts next to nothing is refused, and the p99 is still too long
 
 The builds also had the first changes to rasters, probes and applying, so these runs say nothing of any one change. The work on speed had been watching this seed on 60,000. Neither run compared digests.
 
@@ -67,9 +67,9 @@ The builds also had the first changes to rasters, probes and applying, so these 
 | the same from then on | 122 to 836 ms | 195 to 1,778 ms |
 | the nodes' cores while the host flaps | 10.5 of 15 | 9.0 of 10 |
 
-The hosts were quieter than for the first runs. Applying took a fifth less, of which the code explains about 5 points, so some 15% of every gain in CPU here is the machines'.
+The hosts were faster than for the first runs. Code that had not changed took a fifth less, so that much of every gain in CPU here is the machines'.
 
-With no fault, the slow tickets were on one node. It ran the monitor's cases, whose juries took about 1.1 cores from the host's first fault to the end, and so it used 4.3 of its 5 cores while the others used 3.1.
+With no fault, the slow tickets were on one node. It ran the monitor's cases, whose juries took about 1.1 cores from 130 s to the end, and so it used 4.3 of its 5 cores while the others used 3.1. I took those for the keynote's cases, but [they were the small rooms'](the-monitors-node.md).
 Of the five lists of goroutines that had twelve or more questions queued, four were that node's. Tickets in words were 30% of all, and 58% of the slowest 1%.
 
 A first try of the first run was lost, as I gave its start time too late for the nodes to come up.
@@ -77,4 +77,4 @@ A first try of the first run was lost, as I gave its start time too late for the
 ## Does the release's code hold on a new seed, and do its finals equal `diagnose`?
 
 The runs above had one seed, which the work had been watching, and compared no digests. The cluster is of the same kind, on other machines. Release 5.0.0 plays a new seed first, and then the new code does, with the check of digests. A last run cuts a machine's power.
-If the new code refuses calls with no fault, that run gives way to one of `39010ebd`, to tell the machines from the changes since.
+That run is left out if the new code refuses calls with no fault. If the keynote's digests take too long, one more seed is played for them.

@@ -1,9 +1,13 @@
 package load
 
 import (
+	"bytes"
 	"context"
 	"io"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"example.com/freezeframe/internal/apiclient"
 	"example.com/freezeframe/internal/lane/clock"
@@ -25,6 +29,9 @@ type reportID struct {
 // A node reads all the span's reports to find them, so of a large room only excerpts are exported. The lengths are in ms.
 const excerptLength, excerptEvery = 2000, 120_000
 
+// exportsAtOnce is how many excerpts are fetched at a time. One of a storm's takes a node half a minute, on one core.
+const exportsAtOnce = 4
+
 // oracle returns a query service on the room as the simulator makes it again, and on the cluster's export of other rooms' evidence.
 // If punctual is set it leaves out what the cluster saved late, and so judges as a verdict did while it was final.
 func (c *conductor) oracle(ctx context.Context, room *mix.Room, until int64, punctual bool) (*query.Service, error) {
@@ -38,29 +45,45 @@ func (c *conductor) oracle(ctx context.Context, room *mix.Room, until int64, pun
 		evidence = apiclient.WithEvidence
 	}
 	again := newRemake(room, punctual)
-	take := func(span clock.Span) error {
-		export, err := c.nodes.Client().ExportWith(ctx, room.ID, span, evidence)
-		if err != nil {
-			return err
-		}
-		defer export.Close()
-		return again.take(export)
-	}
+	var taking sync.Mutex
+	exports, exporting := errgroup.WithContext(ctx)
+	exports.SetLimit(exportsAtOnce)
 	for _, span := range spans {
-		err := take(span)
-		// A node takes only a few exports at once. Evidence that is taken twice counts once.
-		for err != nil && apiclient.Temporary(err) && sleep.For(ctx, time.Second) {
-			c.say("exporting room %s again, after: %v", room.ID, err)
-			err = take(span)
-		}
-		if err != nil {
-			return nil, err
-		}
+		exports.Go(func() error {
+			export, err := c.export(exporting, room, span, evidence)
+			if err != nil {
+				return err
+			}
+			taking.Lock()
+			defer taking.Unlock()
+			return again.take(bytes.NewReader(export))
+		})
+	}
+	if err := exports.Wait(); err != nil {
+		return nil, err
 	}
 	if c.tooLarge(room) {
 		c.say("other rooms' evidence has been exported for %d excerpts of room %s", len(spans), room.ID)
 	}
 	return again.replay(ctx, until)
+}
+
+// export returns a room's recording of a span. A node takes only a few exports at once, so one that is refused is asked for again.
+func (c *conductor) export(ctx context.Context, room *mix.Room, span clock.Span, evidence string) ([]byte, error) {
+	read := func() ([]byte, error) {
+		body, err := c.nodes.Client().ExportWith(ctx, room.ID, span, evidence)
+		if err != nil {
+			return nil, err
+		}
+		defer body.Close()
+		return io.ReadAll(body)
+	}
+	whole, err := read()
+	for err != nil && apiclient.Temporary(err) && sleep.For(ctx, time.Second) {
+		c.say("exporting room %s again, after: %v", room.ID, err)
+		whole, err = read()
+	}
+	return whole, err
 }
 
 // excerpts returns short spans whose evidence covers all of a longer one. They are counted from its end, when the room is full.
