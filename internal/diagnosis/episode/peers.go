@@ -40,6 +40,8 @@ type Answers struct {
 	Ms int64
 }
 
+func (a Answers) fellShort() bool { return a.Seen < a.Due }
+
 func peerLinkOf(a *account.Account, span clock.Span, older bool) PeerLink {
 	p := PeerLink{Link: linkOf(a, span, older), Session: &a.Session, Answers: answersOf(a, span, gotNothing), account: a, span: span}
 	p.Checks = checksOf(a, span)

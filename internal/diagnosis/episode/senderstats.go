@@ -527,5 +527,10 @@ func (s *Episode) answersInBouts(a *account.Account, span clock.Span, blur int64
 		return all
 	}
 	dark = dark.widen(-blur)
-	return answersOf(a, span, func(r *account.Placed) bool { return dark.Overlap(r.Interval()) == r.Interval().Length() })
+	bouts := answersOf(a, span, func(r *account.Placed) bool { return dark.Overlap(r.Interval()) == r.Interval().Length() })
+	if !bouts.fellShort() && !all.fellShort() {
+		// The lulls hide no missed check, and the dark times alone may be too short to show a pace.
+		return all
+	}
+	return bouts
 }
