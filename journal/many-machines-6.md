@@ -78,3 +78,27 @@ A first try of the first run was lost, as I gave its start time too late for the
 
 The runs above had one seed, which the work had been watching, and compared no digests. The cluster is of the same kind, on other machines. Release 5.0.0 plays a new seed first, and then the new code does, with the check of digests. A last run cuts a machine's power.
 That run is left out if the new code refuses calls with no fault. If the keynote's digests take too long, one more seed is played for them.
+
+### It does not hold
+
+Each run was made once, in the order of the columns. Every report was acknowledged in the end, and no answer was wrong.
+
+| | 5.0.0, seed 9301 | `274154ba`, seed 9301 |
+| --- | --- | --- |
+| right at once, of the 39% that are not left out | 99.40% | 99.59% |
+| calls refused | 8.7% | 4.4% |
+| slices of 10 s that refused over 100 calls | 5 | 2 |
+| times that reports were refused in the storm, and outside it | 0 and 319 | 0 and 55 |
+| a typical first answer | 185 ms | 67 ms |
+| slices with a p99 over 250 ms, of 24 | 23 | 21 |
+| the nodes' cores on average, and in the fullest 10 s | 11.3 and 14.6 | 11.1 and 14.3 |
+| the nodes' memory at the end, GiB | 35.6 | 35.0 |
+| the most that a host kept of its node's 5 cores, for 40 s or more | 0.3 | 0.3 |
+
+Right at once flatters both, as 98% of the refused tickets were asked while a bad link held reports back, and are left out.
+
+The new code is much worse here than `39010ebd` was above. Code that had not changed took 1.4 times the CPU, so the machines probably explain most of that. But the seed differs too, and the lattice had been removed and reports given more of the threads. No run told those apart.
+[The table of where the time goes](where-the-time-goes.md#the-harder-storm-among-15-million) has both runs.
+
+The keynote covered exactly its 48,838,630 acknowledged reports, and all 360 finals that were sampled in small rooms equalled `diagnose`.
+The keynote's own digests, and 108 other checks behind them, ran out of the 8 minutes that I had given them: 2.5 went on waiting for the room to be final, and nearly 4 on exporting other rooms' evidence, one excerpt after another. The benchmark now fetches four at a time.

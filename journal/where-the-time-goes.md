@@ -223,3 +223,53 @@ The cores waited for their host for 2, 1 and 23 core-seconds with the old build,
 There was no time for a run with no tickets. The check of digests was on only for seed 703, and compared none in the 176 s that it had, which is about what a storm takes to become final. The one wrong answer was not traced.
 
 The page had these figures before, for `126c84eb` on seeds 601 to 603 with profiling on: 99.82, 99.82 and 99.16% right at once, a p99 of 69, 475 and 2,310 ms, and 38, 44 and 66 ms a ticket. The third run had a contended host, and 0.5% of its calls were refused. None of their 693 sampled digests differed from `diagnose`.
+
+## The harder storm among 1.5 million
+
+This is the main job at full size: [the storm in which the host flaps](real-storm.md#it-still-flattered-the-design), on three machines whose nodes have 5 cores each. [The runs](many-machines-6.md) were made once each, and callers did not hedge.
+The first two columns share a seed and machines, and so do the last two. But a host's speed changes within the hour, so the third row of figures says what code that had not changed cost in each run.
+
+| | the limit | before: `ab956fd8`, seed 813 | halfway: `39010ebd` | 5.0.0, seed 9301 | after: `274154ba` |
+| --- | --- | --- | --- | --- | --- |
+| a typical first answer | about 8 ms | 242 ms | 25 ms | 185 ms | 67 ms |
+| the slowest 1% | about 8 ms | refused, as were 6.8% | 453 ms | refused, as were 8.2% | refused, as were 4.1% |
+| cores for the log, RPC and Go's scheduler in the first 40 s | | 0.76 | 0.59 | 0.77 | 0.84 |
+| all the nodes' cores then, of 15 | 1.8 | 7.7 | 5.6 | 8.1 | 8.3 |
+| **from 160 to 200 s,** the busiest time: all the nodes' cores | 2.2 | 13.1 | 10.3 | 13.1 | 12.9 |
+| applying reports | 0.4 | 3.1 | 2.4 | 2.9 | 2.9 |
+| sealing them, which comes in bursts | 0.9 | 1.3 | 1.4 | 1.5 | 2.1 |
+| the log and RPC | 0.5 | 0.5 | 0.5 | 0.6 | 0.6 |
+| the lanes' answers | 0.3 with the next two | 3.6 | 2.0 | 3.9 | 3.2 |
+| the rules, for tickets and for the monitor | | 0.7 | 0.9 | 0.8 | 0.8 |
+| HTTP and passing questions on, with registrations | | 1.0 | 1.0 | 1.0 | 1.1 |
+| other rooms' votes, totals and cohorts | 0.1 | 1.5 | 0.9 | 1.1 | 1.0 |
+| the collector | | 0.7 | 0.5 | 0.6 | 0.6 |
+| all else | | 0.6 | 0.5 | 0.5 | 0.6 |
+| of all those, sending and receiving | | 0.3 | 0.3 | 0.3 | 0.3 |
+| and reading and writing files | | 0.2 | 0.1 | 0.3 | 0.2 |
+| **node 0, 1, 2 in that time:** cores computing, of 5 | | 4.3, 4.1, 4.1 | 3.9, 2.9, 2.8 | 4.2, 4.2, 4.0 | 4.1, 4.1, 4.0 |
+| in the kernel | | 0.4, 0.3, 0.4 | 0.3, 0.3, 0.3 | 0.5, 0.4, 0.5 | 0.5, 0.4, 0.4 |
+| idle | | 0.1, 0.5, 0.4 | 0.7, 1.8, 1.8 | 0.3, 0.4, 0.3 | 0.4, 0.4, 0.5 |
+| threads waiting for a core | 0 | 5.0, 3.8, 4.2 | 3.1, 1.7, 1.5 | 4.8, 4.1, 4.4 | 4.1, 4.5, 4.0 |
+| share of the time that the log writes or syncs | | 17, 10, 13% | 9, 7, 7% | 29, 19, 24% | 15, 16, 15% |
+| **in the 70 s around it:** tickets that wait for the lanes, on average | 1 | 80 | 11 | 99 | 48 |
+| for a quorum's read | | 4 | 1 | 3 | under 3 |
+| for a turn at the gateway | 0 | 3 | under 1 | 15 | 3 |
+
+A ticket is a single request, so the table has no phases but those of the storm. The kinds of work come from CPU profiles of 10 s, in which each sample counts once. They miss about 4% of what `/proc` counts, which gives the nodes' rows. The waiting tickets are from two lists of goroutines in every 10 s.
+
+**The limit** adds up estimates. [Applying](limit-of-apply.md) needs 85 ns for each of 4.5 million copies a second, and [the leader's coding](beside-the-reports.md) 610 ns a report. The log and RPC are taken as measured. 190 calls a second need 1.6 ms each, and a ticket's wait is that and three round trips of 2 ms.
+So the busiest time takes about six times the limit, before and after.
+
+### Why the slowest were slowest
+
+They waited for cores. Neither disk nor network was near its limit: a node wrote 26 MB a second to its log, and received 35.
+
+- **The reports leave too little.** With hardly a ticket the nodes use 8 of their 15 cores. The busiest time adds 5 to 6, and with nine tenths of the cores in use, questions queue for the lanes until the room's places are gone.
+- **The machines' speed decides as much as the code.** In the second column, code that had not changed was a fifth cheaper than in the first, and nothing was refused. In the last it was a tenth dearer than in the third.
+- **One node had more work,** in the second column. [It heard all the monitor's cases](the-monitors-node.md). In the last column the three are even.
+
+### What stands in the way
+
+Reports take 5.5 cores, and no change took a factor out of applying or sealing them. The lanes' answers are the only part that grows by cores when the host flaps, and they still take ten times the limit of a whole call.
+Either of the two would have to halve before the busiest time has a quarter of the cores to spare on a slow host.
