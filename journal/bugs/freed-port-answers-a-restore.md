@@ -10,3 +10,5 @@ Which process held the port was not recorded, so this is inferred from the one o
 **Fix.** Tests that restore or restart a stopped cluster now end its processes and keep its ports reserved, which refuses connections. The product is unchanged, and so is all that the tests assert.
 
 **Test.** None shows the coincidence itself.
+
+**The same in the console's tests.** CI then failed on `address already in use`: a test of signing in had picked a free port for an edge, and let go of it before the edge started. It now holds the port with an open connection. No other test of the clients or the console picks a port in that way.
