@@ -169,7 +169,7 @@ func (s *Shard) dropEarlyRemarks(sessions []report.Session) (dropped bool) {
 
 func (s *Shard) admit(h *held, session report.Session, now int64) command.Address {
 	slots := h.lane.Len()
-	slot, check := h.lane.Register(session, now)
+	slot, check := h.lane.Register(session, s.registeredAt(&session, now))
 	s.addPostings(s.people.Admitted(h.id, h.lane, &session, slot, int(slot) >= slots, now))
 	if int(slot) >= slots {
 		s.partHistory(h, slot, now)

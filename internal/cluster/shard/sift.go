@@ -8,6 +8,7 @@ import (
 	"example.com/freezeframe/internal/lane"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/storage/history"
+	"example.com/freezeframe/report"
 )
 
 // A false vouch can bring an erased meeting back, and a later one can join its lanes before anybody knows. The erasure is then
@@ -65,8 +66,11 @@ func (s *Shard) sift(c *command.Erase, h *held) (result command.Result, err erro
 	if err := s.lockAndRecall(h); err != nil {
 		return result, err
 	}
+	slots, erased, err := s.sessionsBy(h, c.Repeats)
+	if err != nil {
+		return result, err
+	}
 	s.changeWithoutUse(h)
-	slots, erased := sessionsBy(h, c.Repeats)
 	result.Room, result.ErasedAt = s.room(h), c.Repeats
 	if c.Begin && c.Lane.Number > 0 {
 		result.Erased = erased
@@ -87,19 +91,57 @@ func (s *Shard) sift(c *command.Erase, h *held) (result command.Result, err erro
 	return result, errors.Join(err, s.eraser().EndSifting(c, s.erasable(h), erased))
 }
 
-// sessionsBy returns, in order, the slots of a whole lane that an erasure at some time covers, and their sessions. It runs under the lane's lock.
-func sessionsBy(h *held, at int64) (slots []uint32, sessions []command.ErasedSession) {
+// registeredAt returns the time to store with a session that comes at now. One that gives no joined_at gets that time for it, and
+// sessionsBy knows it by that. So after a vouch, one that gives the very same time counts as registered a millisecond before.
+func (s *Shard) registeredAt(session *report.Session, now int64) int64 {
+	if session.JoinedAt == now && s.counters.Settings.Era.Latest != 0 {
+		return now - 1
+	}
+	return now
+}
+
+// sessionsBy returns, in order, the slots of a whole lane that an erasure at some time covers, and their sessions. They include those that
+// it had named and that were registered again while it was undone. A repeat has given every shard their tombstones before it sifts.
+func (s *Shard) sessionsBy(h *held, at int64) (slots []uint32, sessions []command.ErasedSession, _ error) {
+	room, tombstones := h.head.Name.Room, s.tombstones()
+	for _, one := range s.asRegistered(h) {
+		covered := one.at < at || one.session.JoinedAt <= at
+		if !covered {
+			if one.session.JoinedAt == one.at {
+				one.session.JoinedAt = 0 // it gave none
+			}
+			var err error
+			if covered, err = tombstones.Named(room, &one.session, at); err != nil {
+				return nil, nil, err
+			}
+		}
+		if covered {
+			slots, sessions = append(slots, one.slot), append(sessions, tombstone.Describe(room, &one.session, min(one.at+1, at)))
+		}
+	}
+	return slots, sessions, nil
+}
+
+// firstRegistration is a lane's session, and when it came.
+type firstRegistration struct {
+	slot    uint32
+	session report.Session
+	at      int64
+}
+
+// asRegistered lists the sessions of a whole lane by their ids and their joined_at.
+func (s *Shard) asRegistered(h *held) (all []firstRegistration) {
+	s.changeWithoutUse(h)
+	defer h.mu.Unlock()
 	roster := h.lane.Roster()
 	for slot := range uint32(roster.Len()) {
 		if roster.Vacant(slot) {
 			continue
 		}
-		session, registered := roster.Session(slot), h.lane.Registered(slot)
-		if registered < at || session.JoinedAt <= at {
-			slots, sessions = append(slots, slot), append(sessions, tombstone.Describe(h.head.Name.Room, &session, min(registered+1, at)))
-		}
+		stored, at := roster.Session(slot), h.lane.Registered(slot)
+		all = append(all, firstRegistration{slot, report.Session{ID: stored.ID, Participant: stored.Participant, JoinedAt: stored.JoinedAt}, at})
 	}
-	return slots, sessions
+	return all
 }
 
 // vacate takes the sessions in some slots out of a whole lane, with their reports, and the votes and incidents that came of those.
@@ -169,17 +211,14 @@ func (s *Shard) siftEarlierRoom(home *held, began int64) error {
 	if err := s.lockAndRecall(home); err != nil {
 		return err
 	}
-	s.changeWithoutUse(home)
 	// The erasure's own time is lost. The earliest that it can have had makes none of the later room's sessions void.
 	c := &command.Erase{Lane: home.head.Name, Sifts: true}
-	slots, sessions := sessionsBy(home, began)
-	for i, slot := range slots {
+	for _, one := range s.asRegistered(home) {
 		// An early joined_at shows nothing, as the later room's own sessions keep theirs when they are registered again.
-		if home.lane.Registered(slot) < began {
-			c.Repeats = max(c.Repeats, sessions[i].Since)
+		if one.at < began {
+			c.Repeats = max(c.Repeats, tombstone.Describe(c.Lane.Room, &one.session, one.at+1).Since)
 		}
 	}
-	home.mu.Unlock()
 	if c.Repeats == 0 {
 		return nil
 	}

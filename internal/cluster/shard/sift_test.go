@@ -10,6 +10,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"example.com/freezeframe/internal/cluster/shard/command"
+	"example.com/freezeframe/internal/cluster/shard/tombstone"
 	"example.com/freezeframe/internal/lane/clock"
 	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query"
@@ -193,4 +194,35 @@ func TestAMeetingThatIsSiftedOutOfABlockWithALaterOneIsCountedNowhere(t *testing
 	earlier, at, later := sifted.twoMeetings(false, false)
 	sifted.sift(at)
 	expectSamePages(t, "with no seal between", sifted.pagesOf(t, earlier, later), erased.pagesOf(t, earlier, later))
+}
+
+// Both have the ids of erased sessions, and are stored with the same joined_at. Only the one that gave it is a new stay.
+func TestSiftingTellsAnUndatedRepeatFromAStayThatJoinsAsItIsRegistered(t *testing.T) {
+	t.Parallel()
+	for _, laneSize := range []int{1, 100} {
+		r := newRig(2, laneSize, start, 20_000, 1<<32)
+		r.register("room", report.Session{ID: "host", Participant: "host"})
+		at := r.now + 1
+		for _, s := range r.shards {
+			r.rollBack(s, len(s.log), nil)
+		}
+		r.runTo(r.now + 1000)
+		for _, s := range r.shards {
+			s.WaitForSeal()
+			r.reclaim(t, s, r.shards...)
+		}
+		repeat, stay := report.Session{ID: "1", Participant: "anna"}, report.Session{ID: "2", Participant: "ben"}
+		erased := []command.ErasedSession{tombstone.Describe("room", &repeat, at), tombstone.Describe("room", &stay, at)}
+		stay.JoinedAt = r.now
+		r.register("room", repeat)
+		r.register("room", stay)
+		for _, s := range r.shards {
+			s.do(command.KindErasePerson, &command.ErasePerson{Sessions: erased, At: at})
+		}
+		r.sift(at)
+		if lines := r.lines("room"); len(lines) != 1 || !strings.Contains(lines[0], stay.Participant) {
+			t.Errorf("in lanes of %d, the room has %s", laneSize, lines)
+		}
+		r.close()
+	}
 }

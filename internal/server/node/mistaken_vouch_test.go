@@ -135,6 +135,35 @@ func TestAMeetingThatAFalseVouchRevivedGoesThoughALaterOneHasJoinedIt(t *testing
 	})
 }
 
+// The registrations were lost with the erasure, and the backend has repeated them. Two later stays have the ids of erased ones.
+func TestARepeatedErasureTakesTheSessionsThatItNamedThoughTheyWereRegisteredAgain(t *testing.T) {
+	withEachLayout(t, func(t *testing.T, c *cluster) {
+		for room, byFingerprints := range map[string]bool{"small": false, "large": true} {
+			ahead, undated := annaAhead("ahead", 10*time.Minute), report.Session{ID: "undated", Participant: "u-1", Name: "Anna Kowalska"}
+			again, another := report.Session{ID: "1", Participant: "u-2", Name: "Grace Again"}, report.Session{ID: "2", Participant: "u-3"}
+			c.send(room, firstToJoin)
+			at := c.listLostErasure(room, func(at int64) (met []command.ErasedSession) {
+				for _, s := range []report.Session{firstToJoin, ahead, undated, again, another} {
+					met = append(met, tombstone.Describe(room, &s, at))
+				}
+				if byFingerprints {
+					return tombstone.FingerprintsOf(met).Entries()
+				}
+				return met
+			}, nil)
+			again.JoinedAt, another.Participant, another.Name = at+time.Minute.Milliseconds(), "u-4", "Grace Another"
+			c.send(room, ahead, undated, again, another, report.Session{ID: "next", Participant: "u-1", Name: "Grace Next"})
+			for range 2 {
+				check(t, c.nodes[0].Eraser.Redo(c.ctx, new(erasure.Statements), true))
+				c.send(room, ahead, undated)
+				if lines := must(c.export(room)); len(lines) != 3 || strings.Count(strings.Join(lines, ""), "Grace") != 3 {
+					t.Fatalf("the %s room has %s", room, lines)
+				}
+			}
+		}
+	})
+}
+
 // The backup is taken before the absent node returns, and has its lost erasure listed again.
 func TestARestoreKeepsTheLaterMeetingOfARoomThatAFalseVouchHadRevived(t *testing.T) {
 	withEachLayout(t, func(t *testing.T, c *cluster) {

@@ -168,11 +168,16 @@ func (s Set) existedBy(r *Registration, session *report.Session, erasedAt int64)
 	if older := joinedBy(session, erasedAt); older || erasedAt == 0 || !r.Home {
 		return older, nil
 	}
-	t, found, err := s.session(sessionKey(sessionHash(r.Room, session), session.JoinedAt))
+	return s.Named(r.Room, session, erasedAt)
+}
+
+// Named reports whether a tombstone shows that a session existed by the time of an erasure. Its joined_at is as a registration gives it.
+func (s Set) Named(room string, session *report.Session, erasedAt int64) (bool, error) {
+	t, found, err := s.session(sessionKey(sessionHash(room, session), session.JoinedAt))
 	if found || err != nil {
 		return found && t.Since <= erasedAt, err
 	}
-	return s.hadFingerprint(r.Room, session, erasedAt)
+	return s.hadFingerprint(room, session, erasedAt)
 }
 
 // joinedBy reports whether a registration itself shows that its session is older than an erasure.
