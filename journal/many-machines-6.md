@@ -83,22 +83,25 @@ That run is left out if the new code refuses calls with no fault. If the keynote
 
 Each run was made once, in the order of the columns. Every report was acknowledged in the end, and no answer was wrong.
 
-| | 5.0.0, seed 9301 | `274154ba`, seed 9301 |
-| --- | --- | --- |
-| right at once, of the 39% that are not left out | 99.40% | 99.59% |
-| calls refused | 8.7% | 4.4% |
-| slices of 10 s that refused over 100 calls | 5 | 2 |
-| times that reports were refused in the storm, and outside it | 0 and 319 | 0 and 55 |
-| a typical first answer | 185 ms | 67 ms |
-| slices with a p99 over 250 ms, of 24 | 23 | 21 |
-| the nodes' cores on average, and in the fullest 10 s | 11.3 and 14.6 | 11.1 and 14.3 |
-| the nodes' memory at the end, GiB | 35.6 | 35.0 |
-| the most that a host kept of its node's 5 cores, for 40 s or more | 0.3 | 0.3 |
+| | 5.0.0, seed 9301 | `274154ba`, seed 9301 | `c8c4d88e`, seed 9302 |
+| --- | --- | --- | --- |
+| right at once, of the two fifths that are not left out | 99.40% | 99.59% | 99.82% |
+| calls refused | 8.7% | 4.4% | 0.11% |
+| slices of 10 s that refused over 100 calls | 5 | 2 | 0 |
+| times that reports were refused in the storm, and outside it | 0 and 319 | 0 and 55 | 0 and 192 |
+| a typical first answer | 185 ms | 67 ms | 37 ms |
+| slices with a p99 over 250 ms, of 24 | 23 | 21 | 19 |
+| the nodes' cores on average, and in the fullest 10 s | 11.3 and 14.6 | 11.1 and 14.3 | 10.2 and 12.7 |
+| the nodes' memory at the end, GiB | 35.6 | 35.0 | 33.4 |
+| the most that a host kept of its node's 5 cores, for 40 s or more | 0.3 | 0.3 | 0.2 |
 
-Right at once flatters both, as 98% of the refused tickets were asked while a bad link held reports back, and are left out.
+Right at once flatters them, as 90 to 98% of the refused tickets were asked while a bad link held reports back, and are left out.
 
 The new code is much worse here than `39010ebd` was above. Code that had not changed took 1.4 times the CPU, so the machines probably explain most of that. But the seed differs too, and the lattice had been removed and reports given more of the threads. No run told those apart.
-[The table of where the time goes](where-the-time-goes.md#the-harder-storm-among-15-million) has both runs.
+[The table of where the time goes](where-the-time-goes.md#the-harder-storm-among-15-million) has the runs of seed 9301.
 
-The keynote covered exactly its 48,838,630 acknowledged reports, and all 360 finals that were sampled in small rooms equalled `diagnose`.
+Seed 9302 shows that full cores are not the only cause. Its p99 was 300 to 600 ms in most slices with a third of the cores idle, and 30 of its 37 refusals came in such a slice, at 80 s. The profiles of 10 s show nothing unusual there, so the stall was short. It was not traced.
+
+With seed 9301 the keynote covered exactly its 48,838,630 acknowledged reports, and all 360 finals that were sampled in small rooms equalled `diagnose`.
 The keynote's own digests, and 108 other checks behind them, ran out of the 8 minutes that I had given them: 2.5 went on waiting for the room to be final, and nearly 4 on exporting other rooms' evidence, one excerpt after another. The benchmark now fetches four at a time.
+With seed 9302 that took under 2 minutes, and every check was made. All 597 sampled finals equalled `diagnose`, 147 of them on the keynote, which covered exactly its 48,858,730 reports.

@@ -263,9 +263,10 @@ So the busiest time takes about six times the limit, before and after.
 
 ### Why the slowest were slowest
 
-They waited for cores. Neither disk nor network was near its limit: a node wrote 26 MB a second to its log, and received 35.
+The refused ones waited for cores. Slices with a third of the cores idle also had a p99 of 300 to 600 ms, for a cause that was not found. Neither disk nor network was near its limit: a node wrote 26 MB a second to its log, and received 35.
 
 - **The reports leave too little.** With hardly a ticket the nodes use 8 of their 15 cores. The busiest time adds 5 to 6, and with nine tenths of the cores in use, questions queue for the lanes until the room's places are gone.
+- **Not all of the rise is the storm's.** Small rooms' cases fall overdue only from 130 s on, and then take about a core for good.
 - **The machines' speed decides as much as the code.** In the second column, code that had not changed was a fifth cheaper than in the first, and nothing was refused. In the last it was a tenth dearer than in the third.
 - **One node had more work,** in the second column. [It heard all the monitor's cases](the-monitors-node.md). In the last column the three are even.
 

@@ -68,7 +68,7 @@ func (c *conductor) oracle(ctx context.Context, room *mix.Room, until int64, pun
 	return again.replay(ctx, until)
 }
 
-// export returns a room's recording of a span. A node takes only a few exports at once, so one that is refused is asked for again.
+// export returns a room's recording of a span. A node takes only so many exports at once, so one that is refused is asked for again.
 func (c *conductor) export(ctx context.Context, room *mix.Room, span clock.Span, evidence string) ([]byte, error) {
 	read := func() ([]byte, error) {
 		body, err := c.nodes.Client().ExportWith(ctx, room.ID, span, evidence)
