@@ -68,6 +68,10 @@ func FuzzAccounts(f *testing.F) {
 		if first.UnmarshalBinary(encoded) != nil {
 			return
 		}
+		// Unpacking may panic only on a row that does not decode.
+		for _, a := range first {
+			slices.DeleteFunc(slices.Clone(a.Rows), func(r account.Row) bool { return new(report.Row).Decode(r.Bytes, r.Layout.Columns) != nil }).Unpack()
+		}
 		again, _ := first.MarshalBinary()
 		if err := second.UnmarshalBinary(again); err != nil || !cmp.Equal(first, second) {
 			t.Fatalf("%v\n%s", err, cmp.Diff(first, second))
