@@ -28,6 +28,12 @@ The first three changes kept every byte of the tape's verdicts. Rows that are re
 **The survey** was the one piece of needless work that I found. It is for a relay that fails its people in turn, and was asked if a tenth of the relay's viewers had any trouble in the episode. In a crowd a fifth have, on every relay, so a quarter of all tickets asked for votes.
 With 200 witnesses on the relay and three times as many elsewhere, it now takes 2 points more than elsewhere. In eight rooms with a relay that fails each viewer every 15 to 60 s, all 240 verdicts stayed. A bar of 5 points lost one of them.
 
+## The review of undecoded rows
+
+A gateway no longer decodes a peer's rows as they arrive, so a corrupt one panics when it is unpacked. A second reader followed the goroutines that can unpack: those of tickets, jurors, pages, counts, incidents and lanes. Each turns a panic into an `internal` error.
+A cluster was also run on the wide mix for a minute, with a row cut short in a tenth of the accounts that arrived. It logged 21 panics, in verdicts, jurors, timelines and an incident, and no process ended. So the change stays.
+`FuzzAccounts` again unpacks every row that decodes. It no longer demands that a row which does not decode is refused on arrival.
+
 ## What stands in the way
 
 A call reads about 330 reports of the person, and as many of each of two or three senders. These are shares of `rules.Judge` in the cluster, before the changes.

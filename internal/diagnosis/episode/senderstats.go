@@ -503,7 +503,7 @@ func (s *Episode) StatsOf(from *Sender, span clock.Span) SenderStats {
 	})
 	if outage && from != nil && said.Session.Participant == s.From {
 		sending := slices.IndexFunc(from.accounts, func(a *account.Account) bool { return &a.Session == said.Session })
-		said.Answers = s.answersInBouts(from.accounts[sending], span, blur, said.Answers)
+		said.Answers = s.answersInBouts(from.accounts[sending], span, blur, said.Answers, from.ReportedOn(span))
 	}
 	if s.Coarse {
 		// The loss may lie anywhere in a long report, so only an account of all of it clears the sender.
@@ -520,15 +520,15 @@ func (s *Episode) StatsOf(from *Sender, span clock.Span) SenderStats {
 }
 
 // answersInBouts returns a sender's answers in only the times of a span in which nothing came, if it had lulls, and otherwise all of them.
-// A line that fails again and again carries the checks in between.
-func (s *Episode) answersInBouts(a *account.Account, span clock.Span, blur int64, all Answers) Answers {
+// A line that fails again and again carries the checks in between. Only a whole account shows that no check was missed.
+func (s *Episode) answersInBouts(a *account.Account, span clock.Span, blur int64, all Answers, whole bool) Answers {
 	dark := s.arrival().with.within(spans{span})
 	if len(dark) == 0 || span.Length()-dark.Overlap(span) <= LullMs {
 		return all
 	}
 	dark = dark.widen(-blur)
 	bouts := answersOf(a, span, func(r *account.Placed) bool { return dark.Overlap(r.Interval()) == r.Interval().Length() })
-	if !bouts.fellShort() && !all.fellShort() {
+	if whole && !bouts.fellShort() && !all.fellShort() {
 		// The lulls hide no missed check, and the dark times alone may be too short to show a pace.
 		return all
 	}
