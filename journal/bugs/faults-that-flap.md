@@ -41,6 +41,21 @@ The later builds also had a crowd's probes on a lattice. So the held-out storms 
 
 The simulator's other kinds were graded before and after all the fixes, on 7,778 decidable tickets from seed 5,400,000, and no grade changed. Two earlier draws of that size had the same result for most of the fixes, and lost one false incident.
 
+A second grading held the finished rules against those of commit ab956fd8, on new seeds from 6,200,000. The last three rows draw some of the first two rows' rooms again.
+
+| kinds | decidable tickets | right | wrong | provisional verdicts that blame an innocent |
+| --- | --- | --- | --- | --- |
+| single faults, 16 seeds | 8,364 | 8,308 to 8,312 | 2, as before | 10 to 11 of 24,534 |
+| `pairs`, 100 seeds | 4,045 | 4,014, as before | 3, as before | not asked |
+| five groups of fleets, 3 seeds | 4,584 | 4,479 to 4,478 | 4, as before | not asked |
+| `--old-clients`, 6 seeds | 1,915 | 1,904, as before | none | 10 to 11 of 5,597 |
+| `--backlog`, 6 seeds | 1,786 | 1,784, as before | none | 10 to 11 of 9,553 |
+| rooms of 900, 1 seed | 269 | 268, as before | none | not asked |
+
+Five tickets of one `flapping` room became right. Two right ones became `inconclusive`, in `uplink-throughout` on seed 6,200,006 and `shared-mixed` on 6,200,000.
+The new innocent is one ticket in all three rows: in `relay-stops-reading` on seed 6,200,002, a provisional verdict blames the host's uplink. None of these three was traced.
+Scripted rooms found [one regression](answers-lost-to-a-viewers-outage.md) that these kinds do not draw.
+
 **Cost.** An outage takes one more pass over its samples. In a crowd, an outage that is one phase of an episode takes two more rounds if a relay is accused.
 A relay that loses part of one sender's packets on every way out, and also passes its listeners' loss on, now gets that uplink blamed.
 
