@@ -9,6 +9,7 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lib/apierr"
+	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/internal/query"
 	"example.com/freezeframe/internal/storage/recording"
 	"example.com/freezeframe/report"
@@ -131,12 +132,23 @@ func TestAMailWithASlowDateGetsNoAllClear(t *testing.T) {
 	}
 }
 
-// She freezes at 20:32:25, twenty minutes into her stay, and writes a quarter of a minute later.
 func TestAMailWhoseDateIsMinutesSlowGetsNoAllClear(t *testing.T) {
+	mailWithSlowClocks(t, 230, 400, 840)
+}
+
+func TestAMailWhoseDateIsOverAQuarterOfAnHourSlowGetsNoAllClear(t *testing.T) {
+	if knownbug.Expect(t, "No episode") {
+		return
+	}
+	mailWithSlowClocks(t, 1050)
+}
+
+// She freezes at 20:32:25, twenty minutes into her stay, and writes a quarter of a minute later, by a clock that is so many seconds slow.
+func mailWithSlowClocks(t *testing.T, seconds ...int64) {
 	const later = 1200
 	long := talk{edit: func(who string, second int64, line *recording.Line) bool { return outage(who, second-later, line) }}
 	service := query.New(long.lasting(t, later+100), func() time.Time { return time.UnixMilli(at(2 * 3600)) })
-	for _, slow := range []int64{230, 400, 840} {
+	for _, slow := range seconds {
 		date := time.UnixMilli(at(later + 40 - slow)).UTC()
 		for _, arrived := range []int64{0, at(later + 45), at(3600)} {
 			const inARange = "froze between 20:14 and 20:32"

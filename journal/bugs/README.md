@@ -83,6 +83,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [One fault inside another got a healthy relay blamed, or left a failed one in doubt](one-fault-inside-another.md).
 - [A relay's blip was blamed for a viewer's own outage](blip-filled-coarse-ticks.md).
 - [A fault that flapped had two sides](faults-that-flap.md).
+- [A viewer's own outage threw away the answers that cleared a relay](answers-lost-to-a-viewers-outage.md).
 
 ### A provider and a relay were confused
 

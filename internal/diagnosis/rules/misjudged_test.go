@@ -8,6 +8,7 @@ import (
 
 	"example.com/freezeframe/internal/diagnosis/verdict"
 	"example.com/freezeframe/internal/lane/account"
+	"example.com/freezeframe/internal/lib/knownbug"
 	"example.com/freezeframe/report"
 )
 
@@ -120,4 +121,11 @@ func TestGivingUpAReceivingConnectionThatHadDiedIsNoHealth(t *testing.T) {
 	if v := judgeEveryWay(t, accounts, "anna", wholeSpan); v.Rule != "connection-given-up" {
 		t.Error(v.Sentence)
 	}
+}
+
+func TestViewersOwnOutagesAsAnUplinksLossEndsBlameNoRelay(t *testing.T) {
+	if knownbug.Expect(t, "Relay r0") {
+		return
+	}
+	expectRightOrInconclusive(t, "testdata/misjudged/own-outages-of-most-viewers")
 }

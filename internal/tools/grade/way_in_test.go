@@ -111,3 +111,11 @@ func TestNeighboursInBackgroundTabsDoNotClearTheirRelay(t *testing.T) {
 	}
 	holdRightOrInconclusive(t, kindsOf(t, "background-shared-fault")[0].Build(5057, scenario.Options{}), &Plan{FinalOnly: true})
 }
+
+func TestARelayThatStopsReadingGetsNoUplinkBlamedAtFirst(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expect(t, "said sender uplink") {
+		return
+	}
+	holdRightOrInconclusive(t, kindsOf(t, "relay-stops-reading")[0].Build(6200002, scenario.Options{}), &Plan{})
+}
