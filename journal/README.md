@@ -257,3 +257,5 @@ Their figures cannot be measured again on the very same code.
 - [real-storm](real-storm.md): The benchmark's real storm, with viewers who all differ and callers who poll.
 - [where-the-time-goes](where-the-time-goes.md): The main job's time beside the hardware's limit, and what stands in the way. *Partly open.*
 - [many-machines-6](many-machines-6.md): The harder storm among 1.5 million, before and after the work on speed, and why 5.0.0 was no regression there.
+- [runs-of-6](runs-of-6.md): The runs of 6.0.0 on one machine.
+- [speed-of-6](speed-of-6.md): What the work on the storm gained, and what stands in the way.

@@ -38,3 +38,8 @@ Neither mix had a ticket refused or wrong.
 - **The million's wrong answers were not traced.** In both of that seed's runs the load itself was 2.6 to 5 s late at p99, so reports were missing that the truth counts on. That may explain them.
 
 The mixes' CPU a report is half as much again as [that of 4.0.0](targets-4.0.0.md), and the standard mix's p99 is seven times as long. Those runs had twice the participants and a whole machine, so they do not compare. How much of it is the code was not measured.
+
+## A flood of tickets
+
+Reports now keep their share of the threads, and questions end their own wait for Apply. So the overload trial's scenario `tickets` was run once at `ed46804f`, on 14 cores while others worked beside them.
+Of 3.6 times its capacity the cluster answered 100% of that capacity, and refused nothing of the small room beside the flood. The other nine scenarios were not run.

@@ -569,6 +569,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 ## Erasures after a restore
 - [A restore deleted the later meeting of a room that a false vouch had revived](restore-erases-later-meeting.md).
 - [After a false vouch, a newcomer kept an erased meeting](newcomer-keeps-erased-room.md).
+- [A repeated erasure spared a session that it had named](sift-spares-erased-session.md).
 
 ### A trial was taken for the cluster, or the other way round
 

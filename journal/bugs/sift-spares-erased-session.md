@@ -11,3 +11,5 @@
 **Test.** `TestARepeatedErasureTakesTheSessionsThatItNamedThoughTheyWereRegisteredAgain` and `TestSiftingTellsAnUndatedRepeatFromAStayThatJoinsAsItIsRegistered`.
 
 **Cost.** A sifting looks up two keys for each later session. A room whose only later sessions were undated repeats is left empty, and not removed. A stay that 5.0.0 registered in the millisecond of its `joined_at`, with both ids of an erased one, passes for a repeat.
+
+**Left.** If the room itself was made in the lost entries and a repeated registration makes it again, `EraseUndoneRoom` takes it for a later room and spares it. That has been read, and not run.
