@@ -83,6 +83,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 - [One fault inside another got a healthy relay blamed, or left a failed one in doubt](one-fault-inside-another.md).
 - [A relay's blip was blamed for a viewer's own outage](blip-filled-coarse-ticks.md).
 - [A fault that flapped had two sides](faults-that-flap.md).
+- [A viewer's own outage threw away the answers that cleared a relay](answers-lost-to-a-viewers-outage.md).
 
 ### A provider and a relay were confused
 
@@ -568,6 +569,7 @@ The notes are listed by subject, and the larger subjects by cause. *Open* and *P
 ## Erasures after a restore
 - [A restore deleted the later meeting of a room that a false vouch had revived](restore-erases-later-meeting.md).
 - [After a false vouch, a newcomer kept an erased meeting](newcomer-keeps-erased-room.md).
+- [A repeated erasure spared a session that it had named](sift-spares-erased-session.md).
 
 ### A trial was taken for the cluster, or the other way round
 
