@@ -11,4 +11,5 @@ Which process held the port was not recorded, so this is inferred from the one o
 
 **Test.** None shows the coincidence itself.
 
-**The same in the console's tests.** CI then failed on `address already in use`: a test of signing in had picked a free port for an edge, and let go of it before the edge started. It now holds the port with an open connection. No other test of the clients or the console picks a port in that way.
+**The same in the console's tests.** CI then failed on `address already in use`: a test of signing in had picked a free port for an edge, and let go of it before the edge started. That was once, beside much other work, and **is not fixed**.
+Holding the port with an open connection made the tests hang, in 9 of 16 runs side by side against none without it, so it was taken back. Why they hung was not traced.

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { readFile } from "node:fs/promises";
 import * as http from "node:http";
-import { connect, createServer, type AddressInfo } from "node:net";
+import { createServer, type AddressInfo } from "node:net";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { OAuth2Server, type MutableToken } from "oauth2-mock-server";
@@ -12,15 +12,11 @@ import { around, crowd, Room } from "./rig/room";
 
 const { cluster, visitor, signedIn } = office();
 
-/** An open connection keeps the system from giving the port to anybody else, while a server that names it can still have it. */
-async function reserveAddress(t: TestContext): Promise<string> {
+async function freeAddress(): Promise<string> {
   const server = createServer().listen(0, "127.0.0.1");
   await once(server, "listening");
   const { port } = server.address() as AddressInfo;
-  const holder = connect(port, "127.0.0.1");
-  t.after(() => holder.end());
-  await once(server, "connection");
-  server.close();
+  await once(server.close(), "close");
   return `127.0.0.1:${port}`;
 }
 
@@ -227,7 +223,7 @@ async function withProvider(t: TestContext, email: () => string) {
     Object.assign(token.payload, { email: email(), email_verified: true }),
   );
 
-  const [address, audit] = [await reserveAddress(t), join(cluster.dir, `audit-${crypto.randomUUID()}.jsonl`)];
+  const [address, audit] = [await freeAddress(), join(cluster.dir, `audit-${crypto.randomUUID()}.jsonl`)];
   const flags = {
     listen: address,
     "public-url": `http://${address}`,
