@@ -43,3 +43,14 @@ The mixes' CPU a report is half as much again as [that of 4.0.0](targets-4.0.0.m
 
 Reports now keep their share of the threads, and questions end their own wait for Apply. So the overload trial's scenario `tickets` was run once at `ed46804f`, on 14 cores while others worked beside them.
 Of 3.6 times its capacity the cluster answered 100% of that capacity, and refused nothing of the small room beside the flood. The other nine scenarios were not run.
+
+## The harder storm
+
+[The manual](../docs/performance.md#a-real-storm) has the figures of 5.0.0 and `edfa9336`, which ran in turn under the new load program, each beside a run of the same seed with no tickets.
+
+- **On a quiet host** the p99 halved, and held in every 10 s. 5.0.0 missed it in two slices and in one, of which the worst was the first each time. A ticket took 23 and 15% less CPU.
+- **5.0.0 refused nothing on a quiet host,** so this storm is still milder than the independent one that had 4% refused. It refused on the busy machine, at the peak and on the contended host.
+- **On the contended host,** the new build's reports were refused 422 times in the storm and 17,192 times outside it. The load itself ran 45 s late at p99, so it sent in bursts. Whether the tickets had a part in that was not traced.
+- **Two provisional answers were wrong,** in 52,853 tickets, where 5.0.0 had none. Both were `relay-viewers`, and named a lesser episode's culprit. They were not traced.
+
+The runs with a node away were on a busy machine, once each, with five minutes of past. Seed 813 had a pause at `76134e29` and at `a93a170e`, and seed 7501 a kill at `caa5de0e`. None had a call refused. The last two had worst slices of 598 and 274 ms after the node was back.
